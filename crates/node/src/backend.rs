@@ -86,6 +86,12 @@ impl Backend for Node {
         self.replica.get()?.auditor.wrong_block()
     }
 
+    fn note_overrun(&self) {
+        self.replica
+            .get()
+            .inspect(|replica| replica.vitals.is_overrun.store(true, Ordering::Relaxed));
+    }
+
     fn lessons(&self) -> Option<Lessons> {
         Some(self.replica.get()?.router.gateway().lessons().clone())
     }

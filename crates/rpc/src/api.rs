@@ -10,6 +10,7 @@ use metrics::{Counter, counter};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::backlog::Backlog;
 use crate::budget::{Budget, Pinned};
 use crate::clients::usage::Usage;
 use crate::clients::{Client, Clients};
@@ -33,6 +34,7 @@ pub(crate) struct Api {
     pub limits: Limits,
     pub pools: Pools,
     pub warming: Warming,
+    pub backlog: Backlog,
     pub read_queue: ReadQueue,
     /// For jobs that wait for an archive, which would keep their client's other jobs out of its lanes.
     archive_lanes: Arc<Lanes>,
@@ -69,6 +71,7 @@ impl Api {
             limits,
             pools,
             warming: Warming::new(),
+            backlog: Backlog::new(),
             read_queue: ReadQueue::start(),
             archive_lanes: Arc::default(),
             relay: Relay::start(backend.clone(), api.clone()),

@@ -63,6 +63,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Says that a call of that batch was refused, with this sender and nonce. No other should wait for it.
     fn strand(&self, _batch: &Batch, _place: (Address, u64), _refusal: &Refusal) {}
 
+    /// Says that the server is turning payments away, since its threads are behind. Called many times a second.
+    fn note_overrun(&self) {}
+
     /// A block number that covers every answer that [`Self::submit`] has given. The ledger may not
     /// have it yet.
     fn answered(&self) -> u64;

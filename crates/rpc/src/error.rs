@@ -100,6 +100,12 @@ impl Error {
         )
     }
 
+    pub fn behind() -> Self {
+        Self::limit(
+            "server busy: it has more calls than it can answer; retry, and do not sign again",
+        )
+    }
+
     pub fn is_limit(&self) -> bool {
         self.code == -32005
     }

@@ -22,6 +22,7 @@ mod api;
 mod args;
 mod attempt;
 mod backend;
+mod backlog;
 mod bloom;
 mod budget;
 mod clients;

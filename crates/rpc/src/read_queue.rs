@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -16,6 +17,8 @@ use tokio_util::task::AbortOnDropHandle;
 /// A round is about half a millisecond of work, counted in calls. A request costs as much as a few more.
 const ROUND_CALLS: isize = 128;
 const REQUEST_CALLS: isize = 3;
+/// A read that has waited for longer is refused.
+const WAIT_MAX: Duration = Duration::from_secs(2);
 
 pub(crate) struct ReadQueue {
     shared: Arc<Shared>,
@@ -33,7 +36,7 @@ struct Queue {
     /// What may still start in this round. Nobody waits while there is any.
     room: isize,
     /// The memory budget bounds them, as it does all requests.
-    waiting: VecDeque<(isize, oneshot::Sender<()>)>,
+    waiting: VecDeque<(Instant, isize, oneshot::Sender<()>)>,
 }
 
 impl ReadQueue {
@@ -43,7 +46,7 @@ impl ReadQueue {
         Self { _rounds: AbortOnDropHandle::new(tokio::spawn(shared.clone().run())), shared }
     }
 
-    /// What a request of so many `reads` must await, if anything.
+    /// What a request of so many `reads` must await, if anything. That fails after [`WAIT_MAX`].
     pub fn join(&self, reads: usize) -> Option<oneshot::Receiver<()>> {
         let (mut queue, cost) = (self.shared.queue.lock(), REQUEST_CALLS + reads as isize);
         if queue.room > 0 {
@@ -51,7 +54,7 @@ impl ReadQueue {
             return None;
         }
         let (start, turn) = oneshot::channel();
-        queue.waiting.push_back((cost, start));
+        queue.waiting.push_back((Instant::now(), cost, start));
         drop(queue);
         self.shared.has_waiting.notify_one();
         Some(turn)
@@ -63,18 +66,20 @@ impl Shared {
         loop {
             self.has_waiting.notified().await;
             go_last().await;
-            self.next_round().into_iter().for_each(|start| _ = start.send(()));
+            self.next_round(Instant::now()).into_iter().for_each(|start| _ = start.send(()));
         }
     }
 
-    fn next_round(&self) -> Vec<oneshot::Sender<()>> {
+    fn next_round(&self, now: Instant) -> Vec<oneshot::Sender<()>> {
         let (mut queue, mut round) = (self.queue.lock(), Vec::new());
         queue.room = ROUND_CALLS;
         while queue.room > 0
-            && let Some((cost, start)) = queue.waiting.pop_front()
+            && let Some((since, cost, start)) = queue.waiting.pop_front()
         {
-            queue.room -= cost;
-            round.push(start);
+            // A refusal is work too, though not for each call.
+            let is_in_time = now < since + WAIT_MAX;
+            queue.room -= if is_in_time { cost } else { 1 };
+            round.extend(is_in_time.then_some(start));
         }
         if !queue.waiting.is_empty() {
             self.has_waiting.notify_one();
@@ -96,6 +101,15 @@ async fn go_last() {
         Poll::Pending
     })
     .await
+}
+
+#[tokio::test]
+async fn a_read_that_has_waited_too_long_is_refused() {
+    let queue = ReadQueue::start();
+    assert!(queue.join(ROUND_CALLS as usize).is_none());
+    let mut turn = queue.join(1).unwrap();
+    assert!(queue.shared.next_round(Instant::now() + WAIT_MAX).is_empty());
+    assert_eq!(turn.try_recv(), Err(oneshot::error::TryRecvError::Closed));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -81,6 +81,8 @@ pub(crate) struct Vitals {
     pub has_time: AtomicBool,
     pub has_history: AtomicBool,
     pub is_overloaded: AtomicBool,
+    /// The API has turned payments away in this period.
+    pub is_overrun: AtomicBool,
     pub has_index: AtomicBool,
     pub is_being_removed: AtomicBool,
     /// An operator has asked for a restart. Whoever leads must then not count on this node.
@@ -114,6 +116,7 @@ impl Vitals {
             has_time: false.into(),
             has_history: false.into(),
             is_overloaded: false.into(),
+            is_overrun: false.into(),
             has_index: false.into(),
             is_being_removed: false.into(),
             is_leaving: false.into(),
@@ -325,6 +328,7 @@ impl Vitals {
             has_caught_up: matches!(status.role, Role::Leader | Role::Follower),
             has_sums: self.ledger.state().bucket_bits().is_some(),
             is_overloaded: self.is_overloaded.load(Relaxed),
+            is_overrun: self.is_overrun.swap(false, Relaxed),
             has_index: self.has_index.load(Relaxed),
             is_being_removed: self.is_being_removed.load(Relaxed),
             means: Means {

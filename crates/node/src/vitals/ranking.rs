@@ -38,6 +38,8 @@ const HANDOVERS_MAX: usize = 3;
 /// A successor that seems weak this soon has caught it from the work.
 const CONTAGION_MS: u64 = 15_000;
 const RELIEVED_MAX: usize = 2;
+/// A node that has turned payments away is strained for so long.
+const OVERRUN_MS: u64 = 3_000;
 
 /// What a node knows at the end of a period.
 pub(super) struct Period<'a> {
@@ -51,6 +53,7 @@ pub(super) struct Period<'a> {
     pub has_sums: bool,
     /// The leader refuses, paces or queues payments.
     pub is_overloaded: bool,
+    pub is_overrun: bool,
     pub has_index: bool,
     pub is_being_removed: bool,
     pub means: Means,
@@ -82,6 +85,9 @@ pub(super) struct Ranking {
     leader: Option<NodeId>,
     relieved_max: usize,
     strain: Strain,
+    /// The last word of `strain`.
+    is_starved: bool,
+    overrun_until_ms: u64,
     homing: Homing,
     handovers_ms: VecDeque<u64>,
     weak_since_ms: Option<u64>,
@@ -103,6 +109,8 @@ impl Ranking {
             leader,
             relieved_max,
             strain,
+            is_starved: false,
+            overrun_until_ms: 0,
             homing,
             handovers_ms,
             weak_since_ms,
@@ -132,7 +140,10 @@ impl Ranking {
     /// Whether this node should fail `/health`. A leader that does not hear it gives its place away.
     pub fn is_relieved(&self, now_ms: u64) -> bool {
         let leader = self.fresh(now_ms).find(|(id, _)| Some(*id) == self.leader);
-        self.own.is_strained && leader.is_some_and(|(_, it)| it.orders.relieved.contains(&self.id))
+        // If others are overrun too, its clients would only add to their load.
+        let strained = self.fresh(now_ms).filter(|(_, it)| it.is_strained).count();
+        let has_cause = self.is_starved || self.own.is_strained && strained < self.relieved_max;
+        has_cause && leader.is_some_and(|(_, it)| it.orders.relieved.contains(&self.id))
     }
 
     pub fn others_with_index(&self, now_ms: u64) -> usize {
@@ -225,6 +236,10 @@ impl Ranking {
         let mut others = Vec::from_iter(others);
         others.sort_by(f64::total_cmp);
         let times_slower = others.get(others.len() / 2).filter(|_| !self.leads());
+        self.is_starved = self.strain.step(now_ms, period.calls, *times_slower.unwrap_or(&1.0));
+        if period.is_overrun {
+            self.overrun_until_ms = now_ms + OVERRUN_MS;
+        }
         self.own = Standing {
             power: Power::of(place, self.spells.iter()),
             lately,
@@ -234,7 +249,7 @@ impl Ranking {
             means: period.means,
             handovers: self.handovers_ms.len() as u8,
             has_just_left: self.handovers_ms.front().is_some_and(|at| now_ms < at + CONTAGION_MS),
-            is_strained: self.strain.step(now_ms, period.calls, *times_slower.unwrap_or(&1.0)),
+            is_strained: self.is_starved || now_ms < self.overrun_until_ms,
             orders: std::mem::take(&mut self.own.orders),
         };
     }

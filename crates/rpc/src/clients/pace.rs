@@ -5,8 +5,8 @@
 //! have time again, so the busiest reader is slowed first, and a client below the level never is. A read above it
 //! waits for its turn and costs nothing meanwhile. Payments never wait.
 
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use metrics::gauge;
@@ -27,18 +27,32 @@ const BURST: Duration = Duration::from_millis(20);
 const WAIT_MAX: Duration = Duration::from_secs(2);
 /// A client counts as calling for so many periods after its last call.
 const CALLING_PERIODS: u32 = 50;
+/// A client is light if the busiest makes over so many times its calls.
+const LIGHT_TIMES: u32 = 4;
 
 /// One client's use of the threads.
 #[derive(Default)]
 pub(crate) struct Pace {
     /// In this period.
     reads: AtomicU32,
+    calls: AtomicU32,
+    /// By the last period.
+    is_light: AtomicBool,
     calling_periods: AtomicU32,
     /// When the reads that have been given a turn are paid for.
     free_at: Mutex<Option<Instant>>,
 }
 
 impl Pace {
+    pub fn begin(&self, calls: usize) {
+        self.calls.fetch_add(calls as u32, Relaxed);
+    }
+
+    /// Whether the [backlog](crate::backlog) is another client's doing.
+    pub fn is_light(&self) -> bool {
+        self.is_light.load(Relaxed)
+    }
+
     /// The wait before so many `reads` may start at `level`, where 0 is no limit.
     pub fn turn(&self, reads: u32, level: u32) -> Duration {
         // Threads that only read this line do not pass it between their cores.
@@ -82,6 +96,13 @@ fn next_level(level: u32, rates: &[f64], busy_share: f64) -> u32 {
     next as u32
 }
 
+/// Ends a period for [`Pace::is_light`].
+fn weigh<'a>(paces: impl Iterator<Item = &'a Pace>) {
+    let calls = Vec::from_iter(paces.map(|it| (it, it.calls.swap(0, Relaxed))));
+    let most = calls.iter().map(|(_, calls)| *calls).max().unwrap_or(0);
+    calls.iter().for_each(|(it, calls)| it.is_light.store(*calls < most / LIGHT_TIMES, Relaxed));
+}
+
 /// Sets the level by the busier of `runtimes`. Never returns.
 pub(crate) async fn keep_level(api: &Api, runtimes: [Handle; 2]) {
     let busy_seconds = |it: RuntimeMetrics| {
@@ -96,6 +117,7 @@ pub(crate) async fn keep_level(api: &Api, runtimes: [Handle; 2]) {
         let seconds = (last.0 - before.0).as_secs_f64();
         let busy = (last.1[0] - before.1[0]).max(last.1[1] - before.1[1]);
         let (roll, _) = api.roll();
+        weigh(roll.clients().map(|it| &it.pace));
         let rates = Vec::from_iter(roll.clients().filter_map(|it| it.pace.end_period(seconds)));
         let level = next_level(api.clients.level.load(Relaxed), &rates, busy / seconds);
         api.clients.level.store(level, Relaxed);
@@ -135,6 +157,14 @@ mod tests {
     fn a_client_alone_or_on_a_node_with_time_to_spare_is_not_slowed() {
         assert_eq!(settled(&[1e6], 0.0), (1.0, vec![100_000.0]));
         assert_eq!(settled(&[50_000.0, 5_000.0], 0.1).1, [50_000.0, 5_000.0]);
+    }
+
+    #[test]
+    fn only_a_client_with_far_fewer_calls_than_the_busiest_is_light() {
+        let paces =
+            [10_000, 4_000, 1_000].map(|calls| Pace { calls: calls.into(), ..<_>::default() });
+        weigh(paces.iter());
+        assert_eq!(paces.each_ref().map(Pace::is_light), [false, false, true]);
     }
 
     #[tokio::test(start_paused = true)]

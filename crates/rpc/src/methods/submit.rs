@@ -47,9 +47,13 @@ pub(super) async fn send(request: &Request<'_>, params: &Params<'_>) -> Result<J
 }
 
 /// Refuses what could pay more in fees than the node's cap, as geth does, and anything while the
-/// node is not serving.
+/// node is not serving, or is behind with its calls.
 async fn screen(request: &Request<'_>, raw: &[u8]) -> std::result::Result<(), SubmitError> {
     request.ledger().map_err(|_| SubmitError::Unavailable)?;
+    if request.is_shed {
+        request.api.backlog.payments_refused.increment(1);
+        return Err(SubmitError::Refused(Refusal::Overloaded));
+    }
     let Some(cap) = request.api.limits.fee_max() else { return Ok(()) };
     let Some(Outline { price_max, gas_limit, .. }) = Outline::of(raw) else { return Ok(()) };
     if price_max.saturating_mul(gas_limit.into()) <= cap {

@@ -66,6 +66,8 @@ pub(crate) struct Request<'a> {
     pub refuses_stale: bool,
     /// If it has several calls.
     pub batch: Option<Batch>,
+    /// Its payments are refused, since the node is [behind](crate::backlog).
+    pub is_shed: bool,
     /// Or why the request is not served.
     ledger: std::result::Result<Ledger, &'static str>,
     /// It was admitted while the node was recovering, by an access that may be old.
@@ -116,6 +118,7 @@ impl<'a> Request<'a> {
             reads_any_size: false,
             refuses_stale: false,
             batch: None,
+            is_shed: false,
             ledger: api.backend.ledger().ok_or(RECOVERING),
             is_client_doubted: false,
             head: OnceCell::new(),
@@ -157,7 +160,9 @@ impl<'a> Request<'a> {
         if let Err(error) = self.take_on(&body).await {
             return self.refuse(body, &error);
         }
-        self.take_turn(calls).await;
+        if let Err(error) = self.take_turn(calls).await {
+            return self.refuse(body, &error);
+        }
         let is_only = |method| matches!(calls, [it] if it.open().is_ok_and(|it| it.0 == method));
         // web3.py asks for the chain's id after each payment, and reports the payment as failed if five
         // tries fail. So each waits for a recovery to end, unless a balancer will try another node.

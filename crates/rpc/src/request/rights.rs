@@ -7,6 +7,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use super::{Origin, RECOVERING, Request};
+use crate::backlog::Shed;
 use crate::clients::{Client, Kind, Verdict};
 use crate::error::{Error, Result};
 use crate::limits::INLINE_READS_MAX;
@@ -16,6 +17,9 @@ use crate::protocol::Call;
 
 /// A refusal costs about as much as a cheap answer, so a client that asks again at once must be slowed.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(20);
+/// A look-up waits so long for the node to catch up. That also slows a client that would ask again at once.
+const LOOKUP_PAUSE: Duration = Duration::from_millis(50);
+const STATUS: &str = "forewarn_status";
 
 impl Request<'_> {
     pub(super) fn permit(&self, name: &str, method: Option<&'static Method>) -> Result<()> {
@@ -107,19 +111,35 @@ impl Request<'_> {
 
     /// Waits for the client's [turn](crate::clients::pace), and then [behind payments](crate::read_queue).
     /// With a payment among the `calls`, only its later reads wait.
-    pub(super) async fn take_turn(&mut self, calls: &[Call<'_>]) {
+    /// Fails if the node is too far [behind](crate::backlog) for them.
+    pub(super) async fn take_turn(&mut self, calls: &[Call<'_>]) -> Result<()> {
+        let (backlog, pace) = (&self.api.backlog, &self.client.pace);
+        backlog.begin(calls.len());
+        pace.begin(calls.len());
         let reads = calls.iter().filter(|call| !call.pays()).count();
-        let wait = self.client.pace.turn(reads as u32, self.api.clients.level.load(Relaxed));
+        let wait = pace.turn(reads as u32, self.api.clients.level.load(Relaxed));
         if reads < calls.len() || matches!(self.origin, Origin::Peer) {
-            return;
+            self.is_shed = backlog.sheds(Shed::Payments, pace.is_light());
+            return Ok(());
         }
         if !wait.is_zero() {
             Box::pin(sleep(wait)).await;
             self.deadline += wait;
         }
-        if let Some(turn) = self.api.read_queue.join(reads.min(INLINE_READS_MAX)) {
-            let _ = turn.await;
+        // An operator must be able to see what is wrong.
+        let is_status = matches!(calls, [it] if it.known.is_some_and(|it| it.name == STATUS));
+        let is_shed = || !is_status && backlog.sheds(Shed::Lookups, pace.is_light());
+        let mut has_turn = !is_shed() || {
+            Box::pin(sleep(LOOKUP_PAUSE)).await;
+            !is_shed()
+        };
+        if has_turn && let Some(turn) = self.api.read_queue.join(reads.min(INLINE_READS_MAX)) {
+            has_turn = turn.await.is_ok() || is_status;
         }
+        if !has_turn {
+            backlog.lookups_refused.increment(reads as u64);
+        }
+        has_turn.then_some(()).ok_or_else(Error::behind)
     }
 
     /// Holds back the reply to so many `calls`, if all were reads past their quota.

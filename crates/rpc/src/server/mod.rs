@@ -49,7 +49,7 @@ use crate::limits::{DRAIN_TIMEOUT, HELD_FOR_LARGE_READS_MAX};
 use crate::methods::{Filters, handover, holders};
 use crate::pool::Background;
 use crate::seat::Seat;
-use crate::{Backend, Limits};
+use crate::{Backend, Limits, backlog};
 
 /// On a stop, busy connections get this long to be told `Connection: close` with a reply. Closing
 /// one that only looks idle would lose a request already on its way.
@@ -162,6 +162,7 @@ async fn serve_clients(
     api: Arc<Api>,
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
+    backlog::watch(Arc::downgrade(&api))?;
     let server = Server::start(api)?;
     rustix::net::listen(&listener, BACKLOG)?;
     let slots = Arc::new(Semaphore::new(share.connections));

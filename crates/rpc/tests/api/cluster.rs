@@ -51,6 +51,10 @@ struct Chains {
 pub struct Script {
     /// What every submission gets, instead of a block.
     pub verdict: Option<SubmitError>,
+    /// Each submission takes so much of the server's thread.
+    pub submit_time: Duration,
+    pub submissions: usize,
+    pub is_overrun: bool,
     /// Submissions wait here before they are answered.
     pub barrier: Option<Arc<Barrier>>,
     /// Submissions wait here before they are decided.
@@ -272,6 +276,8 @@ impl Backend for Member {
     ) -> BoxFuture<'static, Answer> {
         let mut script = self.shared.script.lock();
         (script.last_timeout, script.last_arrival) = (Some(timeout), Some(arrived.earliest));
+        script.submissions += 1;
+        std::thread::sleep(script.submit_time);
         let (shared, verdict) = (self.shared.clone(), script.verdict.clone());
         let decide = move || {
             let hash = keccak256(&raw);
@@ -291,6 +297,10 @@ impl Backend for Member {
             }
             result
         })
+    }
+
+    fn note_overrun(&self) {
+        self.shared.script.lock().is_overrun = true;
     }
 
     fn answered(&self) -> u64 {

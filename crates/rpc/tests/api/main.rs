@@ -3,6 +3,7 @@
 
 mod archived;
 mod arguments;
+mod backlog;
 mod balancer;
 mod chain;
 mod clients;

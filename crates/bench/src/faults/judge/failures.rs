@@ -25,7 +25,7 @@ const FINAL: [i64; 4] = [-32_000, -32_602, 4100, 3];
 /// In the error for a send, of a node that is recovering, behind or cut off.
 const NOT_TAKEN: &str = "did not take this copy";
 /// In its errors for reads. Others may rest on an archive, an index or a peer, or on threads that give way to payments.
-const UNFIT: [&str; 2] = ["is recovering", "cannot catch up"];
+const UNFIT: [&str; 3] = ["is recovering", "cannot catch up", "more calls than it can answer"];
 /// A command that took longer may have waited for a node that the machine held up.
 const COMMAND_MAX: u64 = SECOND;
 

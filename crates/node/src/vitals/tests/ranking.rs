@@ -48,6 +48,7 @@ struct Cluster {
     without_room: Vec<NodeId>,
     removing: Option<NodeId>,
     is_overloaded: bool,
+    overrun: Vec<NodeId>,
     /// The most that have failed `/health` at once.
     relieved_max: usize,
 }
@@ -90,6 +91,7 @@ impl Cluster {
                     has_sums: !self.without_sums.contains(&id),
                     has_index: true,
                     is_overloaded: self.is_overloaded,
+                    is_overrun: self.overrun.contains(&id),
                     is_being_removed: self.removing == Some(id),
                     means: Means {
                         is_able: !self.without_time.contains(&id),
@@ -282,6 +284,22 @@ fn at_most_two_are_relieved_and_they_keep_their_places_under_a_new_leader() {
     assert_eq!(starve(&[1, 2, 7, 8], 0), (vec![7, 8], 2));
     assert_eq!(starve(&[1, 2, 7, 8], 3), (vec![7, 8], 2));
     assert_eq!(starve(&[1, 2, 8], 3), (vec![1, 8], 2));
+}
+
+#[test]
+fn a_follower_that_turns_payments_away_is_relieved_unless_the_others_do_too() {
+    let mut cluster = Cluster::new();
+    let mut overrun = |ids: &[NodeId], ms| {
+        cluster.overrun = ids.into();
+        cluster.run(ms, |it| it.slower(1.0));
+        cluster.relieved()
+    };
+    assert!(overrun(&[], MINUTE_MS).is_empty());
+    assert_eq!(overrun(&[4], 1000), [4]);
+    assert_eq!(overrun(&[4, 6], 1000), [4, 6]);
+    assert!(overrun(&[1, 2, 3, 4, 5, 6, 7, 8], 1000).is_empty());
+    assert_eq!(overrun(&[4], 4000), [4]);
+    assert!(overrun(&[], 4000).is_empty());
 }
 
 impl Cluster {
