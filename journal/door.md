@@ -24,6 +24,11 @@ recovery each. When a follower lacks the CPU for that, its queue takes the lowes
 **Wrong guess.** Flows were first told apart by the address called, unless the gas limit was small. Plain transfers with a generous limit then fell into all 256 flows, each with one call in flight. In the pipeline's test
 an honest flow shared a place with one of them and got 4% of its calls in, and half of all calls were refused for 0.3 s after the flood. The selector has neither fault.
 
+**Wrong guess.** A gateway first earned refusals by its own calls alone. One whose batch was refused whole then had a debt and no income, and in the same test it turned calls away for 0.4 s after the flood,
+beside an idle leader. Half is now earned by the whole cluster's transactions, and nothing is rationed while the leader has under 10 ms of work.
+
+In 0.6.0 nearly every batch of a flood had a refusal, so the leader let none of its calls wait at a gap. A rationed batch often has none, and one such call would keep its receipts for 5 s. So it is treated alike.
+
 Late hints hold new calls back only while the leader is wary. With no queue there, a payment without its hint is worth more than a refusal.
 
 ## When the API counts as behind

@@ -43,7 +43,9 @@ impl Batch {
     /// Adds a call. Returns the gap that it is behind, if any.
     pub(crate) fn join(&self, sender: Address, nonce: u64, ticket: u64) -> Option<Gap> {
         let mut runs = self.0.lock();
-        let any_gap = runs.is_shed.then_some(Gap { nonce, refusal: Refusal::Overloaded });
+        // A rationed flow's gaps are refusals, whose next try will seldom get in.
+        let is_impatient = runs.is_shed || runs.gets_in.is_some();
+        let any_gap = is_impatient.then_some(Gap { nonce, refusal: Refusal::Overloaded });
         let run = runs.by_sender.entry(sender).or_default();
         let gap = run.gap.clone().filter(|gap| gap.nonce < nonce);
         run.calls.extend(gap.is_none().then_some((nonce, ticket)));

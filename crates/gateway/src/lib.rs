@@ -322,7 +322,7 @@ impl<C: Client> Gateway<C> {
 
     /// For [`Door::hear`]. It grows until it is taken.
     pub fn take_news(&mut self) -> News {
-        News { is_wary: self.wishes.is_wary, ..take(&mut self.news) }
+        News { wishes: self.wishes, ..take(&mut self.news) }
     }
 
     /// Takes the hint for a ticket from [`Effects::to_hint`].
@@ -411,6 +411,7 @@ impl<C: Client> Gateway<C> {
         assert_eq!(block.number(), self.learnt.head() + 1, "it is told of every block, once");
         self.learnt.push(block.number(), now);
         self.learnt_at = now;
+        self.news.committed += block.transactions.len();
         for (index, included) in block.transactions.iter().enumerate() {
             let boot = self.round.boot;
             let is_ours =

@@ -16,6 +16,7 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use alloy_primitives::{Address, B256};
+use forewarn_protocol::Wishes;
 use forewarn_protocol::room::has_room;
 use forewarn_types::{Outline, Proof};
 use metrics::{Counter, counter};
@@ -35,6 +36,8 @@ const PATIENCE_PRESSED: Duration = Duration::from_millis(30);
 const PRESSED_FOR: Duration = Duration::from_millis(500);
 /// Hinters that have cores empty their queue several times as often.
 const HINTS_WAIT_MAX: Duration = Duration::from_millis(5);
+/// A leader with less work than this would soon idle, so nothing is rationed.
+const LINE_MS_MIN: u16 = 10;
 /// Most wallets stay below this nonce, and a busy sender soon leaves it behind.
 const NONCES_OF_A_CROWD: u64 = 256;
 
@@ -63,8 +66,9 @@ impl Flow {
 /// What a gateway has to tell its door.
 #[derive(Default)]
 pub struct News {
-    /// See [`forewarn_protocol::Wishes::is_wary`].
-    pub(crate) is_wary: bool,
+    pub(crate) wishes: Wishes,
+    /// Transactions of any gateway's.
+    pub(crate) committed: usize,
     /// Calls that have ended in any way, while the leader was wary.
     pub(crate) ended: Vec<Flow>,
     /// Those that may come again, each with its flow if it was refused for load.
@@ -152,8 +156,8 @@ impl<T> Door<T> {
         self.senders.get(hash)
     }
 
-    pub fn hear(&mut self, News { is_wary, ended, refused }: News, now: Duration) {
-        self.is_wary = is_wary;
+    pub fn hear(&mut self, News { wishes, committed, ended, refused }: News, now: Duration) {
+        self.is_wary = wishes.is_wary;
         ended.into_iter().for_each(|flow| self.rations.end(flow));
         for (checked, flow) in refused {
             self.senders.put(&checked);
@@ -162,6 +166,9 @@ impl<T> Door<T> {
                 self.pressed_until = now + PRESSED_FOR;
             }
         }
-        self.rations.share_out(is_wary, now);
+        self.rations.share_out(committed, now);
+        if !wishes.is_wary || wishes.line_ms < LINE_MS_MIN {
+            self.rations.clear();
+        }
     }
 }

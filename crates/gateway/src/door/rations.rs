@@ -1,6 +1,6 @@
 //! How many calls of a flow are worth showing to a leader that refuses it.
 //!
-//! The leader may refuse a quarter as many calls as it takes. Clients share that equally, and then each one's flows. A
+//! The leader may refuse about a quarter as many calls as it takes. Clients share that equally, and then each one's flows. A
 //! flow that has used up its part is *rationed*: a call gets in for each that ends otherwise, and for each further
 //! refusal that it earns. So the leader is always offered more than it takes, and no rate is estimated.
 //!
@@ -16,8 +16,10 @@ use alloy_primitives::Address;
 use super::Flow;
 use crate::Batch;
 
-/// Refusals that are earned by a call that ends otherwise, and by a second.
-const EARNED_BY_A_CALL: f32 = 0.25;
+/// Refusals that are earned by a call that ends otherwise, by a transaction of any gateway's, and by a second.
+/// With eight gateways the first two are equal. The second brings back one whose batches were unlucky.
+const EARNED_BY_A_CALL: f32 = 1.0 / 8.0;
+const EARNED_BY_A_TRANSACTION: f32 = EARNED_BY_A_CALL / 8.0;
 const EARNED_BY_A_SECOND: f32 = 100.0;
 const SHARING_INTERVAL: Duration = Duration::from_millis(5);
 /// The most that a flow saves up. A client's first begins with that, and each further one with less.
@@ -83,15 +85,17 @@ impl Rations {
         let saved = SAVED_MAX / (kinds.len() + 1) as f32;
         let fresh = Ration { saved, is_rationed: false, kept_until: Duration::ZERO };
         let ration = kinds.entry(flow.kind).or_insert(fresh);
-        ration.saved -= 1.0;
-        ration.is_rationed |= ration.saved < 1.0;
+        // Only a rationed call's end has given this back.
+        ration.saved = (ration.saved - 1.0).max(if ration.is_rationed { f32::MIN } else { 0.0 });
     }
 
-    /// Shares out what has been earned. All is forgotten once the leader is not wary.
-    pub fn share_out(&mut self, is_wary: bool, now: Duration) {
-        if !is_wary {
-            self.flows.clear();
-        }
+    pub fn clear(&mut self) {
+        self.flows.clear();
+    }
+
+    /// Shares out what has been earned. So many transactions have just been `committed`.
+    pub fn share_out(&mut self, committed: usize, now: Duration) {
+        self.earned += EARNED_BY_A_TRANSACTION * committed as f32;
         if now < self.shared_at + SHARING_INTERVAL {
             return;
         }
@@ -101,6 +105,7 @@ impl Rations {
         self.flows.retain(|_, kinds| {
             let share = for_each_client / kinds.len() as f32;
             kinds.retain(|_, ration| {
+                ration.is_rationed |= ration.saved < 1.0;
                 ration.saved = SAVED_MAX.min(ration.saved + share);
                 ration.saved < SAVED_MAX || now < ration.kept_until
             });

@@ -207,3 +207,19 @@ fn a_batchs_refusal_at_the_door_does_not_wait_for_a_call_at_a_gap() {
     assert!(waits.len() > 50, "{}", waits.len());
     assert!(waits.iter().all(|(waiting, _)| cluster.fates[*waiting].is_shed()));
 }
+
+#[test]
+fn nor_does_a_rationed_batchs_receipt() {
+    let (mut cluster, mut crowd) = flooded(1);
+    let pairs = Vec::from_iter((0..200).map(|wallet| {
+        flood((&mut cluster, &mut crowd), (1, 1), |_, _| {});
+        cluster.tick();
+        let [_, early] = [(); 2].map(|()| pay(&mut cluster.wallets[wallet]));
+        let (batch, other) = (Batch::default(), pay(&mut cluster.wallets[1000 + wallet]));
+        [other, early].map(|it| cluster.offer((FLOODER, Some(batch.clone())), 0, it))
+    }));
+    cluster.run_for(ms(800));
+    let served = Vec::from_iter(pairs.iter().filter(|it| cluster.fates[it[0]].receipt().is_some()));
+    assert!(served.len() > 20, "{}", served.len());
+    assert!(served.iter().all(|[_, early]| cluster.fates[*early].is_shed()));
+}
