@@ -23,8 +23,6 @@ use forewarn_recovery::{
 use forewarn_types::wire::{Reader, Wire};
 use forewarn_types::{Entry, LogId, Members, NodeId, Payload, Position, tagged};
 
-/// A start reads this many before its store's at most.
-const BLOCKS_BEFORE: u64 = 512;
 /// Of entries, for one write and one sync.
 const BATCH_BYTES: usize = 4 * CHUNK_BYTES;
 
@@ -211,7 +209,7 @@ fn base_for(saved: &Saved, nth: usize) -> Result<Base, Error> {
     }
     let state = ClusterState::from_bytes(&stored.cluster)?;
     let recorded = state.archives().get(&saved.archive().id()).and_then(|it| it.tip);
-    let needed = saved.periods_through(id.block.saturating_sub(BLOCKS_BEFORE))?;
+    let needed = saved.periods_through(id.block.saturating_sub(Checkpoint::BLOCKS_BEFORE))?;
     let period = recorded.map_or(0, |it| it.period).max(saved.period_after_losses(needed));
     base_before(saved, id.block, period, &logged)
 }
@@ -224,7 +222,7 @@ pub(crate) fn base_before(
     period: u64,
     logged: &Logged,
 ) -> Result<Base, Error> {
-    let needed = saved.periods_through(block.saturating_sub(BLOCKS_BEFORE))?;
+    let needed = saved.periods_through(block.saturating_sub(Checkpoint::BLOCKS_BEFORE))?;
     let after = saved.start_of(period.min(needed))?;
     let mut shape: LogShape = tagged::read(&mut Reader::new(&logged.shape))?;
     shape.truncate_after(after.index);
