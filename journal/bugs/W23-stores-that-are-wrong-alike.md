@@ -1,5 +1,5 @@
 # W23: a majority of stores that were wrong alike gave a wrong read
-Status: partly fixed
+Status: fixed
 
 **Found by** the review of known issues, and then reproduced. With no sums and a trimmed log, four stores with one invented balance confirmed each other.
 
@@ -30,3 +30,5 @@ The core tester found the same on five nodes: after a cleared halt, a wrong stor
 | A bit flips in work under way | [It has its own page](flipped-bit-in-work-under-way.md) |
 | With `audit_share` under 1, wrong blocks before the one that was found are served | That setting says to serve blocks unchecked. [The audit now goes on below a halt](halt-leaves-earlier-blocks-unchecked.md), so this lasts until it reaches them |
 | The halt's file is deleted on every node | No record of it is then left anywhere |
+
+**What was left** ended when [sums became compulsory](../compulsory-sums.md).

@@ -1,5 +1,5 @@
 # Two followers with the same wrong value had a right block withdrawn
-Status: fixed, but for what is left
+Status: fixed
 
 **Found by** the review of known issues.
 
@@ -26,3 +26,5 @@ Two such followers may also [halt the cluster](two-wrong-followers-halt-for-a-ri
 
 **Cost.** None for a right block. A vote against a wrong one waits for one more run, and one round of reads. Without sums it also waits for those answers.
 If every checker has a dispute, as when a leader with a wrong store contradicts followers without sums, [payments wait for a scan](wrong-leader-holds-up-its-withdrawal.md). That is minutes for a large state.
+
+**What was left** ended when [sums became compulsory](../compulsory-sums.md).

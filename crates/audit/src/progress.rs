@@ -16,7 +16,7 @@ impl Progress {
         *self.0.lock() = (stage, 0, total);
     }
 
-    pub(crate) fn advance(&self, items: u64) {
+    pub fn advance(&self, items: u64) {
         self.0.lock().1 += items;
     }
 }

@@ -16,8 +16,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use forewarn_block::Genesis;
 use forewarn_cluster::{Access, AccessChange, Command, Order, Orderer};
 use forewarn_config::{
-    ByteSize, FolderLock, Host, NodeConfig, NodeFolder, OperatorFolder, Roster, parse_audit_share,
-    parse_block_interval, parse_cache, parse_witness_share,
+    ByteSize, FolderLock, Host, NodeConfig, NodeFolder, OperatorFolder, Roster,
+    check_room_for_sums, parse_audit_share, parse_block_interval, parse_cache, parse_witness_share,
 };
 use forewarn_disk::{Disk, DiskModel, Priority};
 use forewarn_genesis::{GenesisFile, Progress, StateSource};
@@ -201,6 +201,10 @@ fn unless_stopped<T>(
 pub fn create_cluster(lock: &ClusterLock, plan: Plan, signals: &StopSignals) -> Result<Roster> {
     let members = Members(plan.hosts.iter().map(Host::member).collect());
     Roster::check(&plan.hosts).map_err(|why| anyhow!(why))?;
+    if let Some(share) = plan.settings.witness_share {
+        check_room_for_sums(share, plan.for_testing)
+            .map_err(|why| anyhow!("--witness-share {why}"))?;
+    }
     let cluster = OperatorFolder::new(&lock.dir);
     let parts = |folder: &OperatorFolder| -> Vec<PathBuf> {
         // The operator's folder comes last: it is what makes the rest a cluster.

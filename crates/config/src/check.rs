@@ -13,6 +13,8 @@ use crate::{Faults, Mistake, NodeConfig, added};
 
 /// Below this, the write buffer and the entries of a few transactions would not fit.
 const CACHE_MIN: ByteSize = ByteSize::kib(64);
+/// With less, a read of a state of fifty times the cache would take over 64 KB from the disk.
+const WITNESS_SHARE_MIN: f64 = 0.01;
 const WORKER_THREADS_MAX: usize = 1024;
 const SEGMENT_SIZES: std::ops::RangeInclusive<ByteSize> = ByteSize::kib(4)..=ByteSize::gib(1);
 const LOG_LEVELS: [&str; 5] = ["error", "warn", "info", "debug", "trace"];
@@ -29,7 +31,13 @@ impl NodeConfig {
         may_ignore: impl Fn(&str) -> bool,
     ) -> Result<Self, Mistake> {
         let source = source.trim_start_matches('\u{feff}');
-        let config = added::read(source, may_ignore)?;
+        let mut config = added::read(source, &may_ignore)?;
+        // A backup's settings must always load.
+        if may_ignore("witness_share")
+            && check_room_for_sums(config.witness_share, faults_allowed).is_err()
+        {
+            config.witness_share = crate::settings::default_witness_share();
+        }
         for (key, verdict) in config.verdicts(faults_allowed) {
             if let Err(message) = verdict {
                 let offset = offset_of(source, key).unwrap_or(0);
@@ -53,6 +61,7 @@ impl NodeConfig {
         vec![
             ("cache", check_cache(self.cache)),
             ("witness_share", check_witness_share(self.witness_share)),
+            ("witness_share", check_room_for_sums(self.witness_share, faults_allowed)),
             ("min_block_interval", check_block_interval(self.min_block_interval)),
             (
                 "worker_threads",
@@ -168,6 +177,17 @@ fn check_cache(cache: ByteSize) -> Result<(), String> {
 /// The store and the cache's entries need the rest.
 fn check_witness_share(share: f64) -> Result<(), String> {
     if (0.0..=0.5).contains(&share) { Ok(()) } else { Err("must be from 0 to 0.5".into()) }
+}
+
+/// Only a cluster for testing may go without sums.
+pub fn check_room_for_sums(witness_share: f64, for_testing: bool) -> Result<(), String> {
+    match for_testing || witness_share >= WITNESS_SHARE_MIN {
+        true => Ok(()),
+        false => Err(format!(
+            "must be at least {WITNESS_SHARE_MIN}, since its sums also confirm clients' reads. Remove this \
+             setting. A node that has run with 0 then scans its state once, before it serves"
+        )),
+    }
 }
 
 /// Parses a command line's `witness_share` by the file's rules.

@@ -24,7 +24,7 @@ use std::path::PathBuf;
 pub use archive::Location;
 pub use bytesize::ByteSize;
 use check::{check_address, check_members};
-pub use check::{parse_block_interval, parse_cache, parse_witness_share};
+pub use check::{check_room_for_sums, parse_block_interval, parse_cache, parse_witness_share};
 pub use folder::{NodeFolder, is_unwritable, make_folder, read_sealed, replace_file};
 use forewarn_types::{Version, Versions};
 pub use limits::Limits;

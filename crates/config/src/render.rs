@@ -44,8 +44,8 @@ disk = {disk}
 # own threads, or "off", which waits for each cold read.
 warming = {warming}
 
-# When this node leads, followers send it the values that they have read. This is the most of the
-# cache that goes to checking them, from 0 (hints carry keys only) to 0.5.
+# The most of the cache, from 0.01 to 0.5, that goes to the sums. They confirm clients' reads, and when
+# this node leads they check the values that followers send it.
 witness_share = {witness_share:?}
 
 # Whether common calls run as programs, which this node derives and checks against revm. With false,

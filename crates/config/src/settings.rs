@@ -178,10 +178,9 @@ impl NodeConfig {
         usize::try_from(self.cache.as_u64()).unwrap_or(usize::MAX)
     }
 
-    /// The most of the cache that may go to checking witnesses.
+    /// The most of the cache that may go to the sums. They confirm reads, so every way of warming has them.
     pub fn sums_bytes_max(&self) -> usize {
-        let share = if self.warming == Warming::Hints { self.witness_share } else { 0.0 };
-        (self.cache_bytes() as f64 * share) as usize
+        (self.cache_bytes() as f64 * self.witness_share) as usize
     }
 }
 
@@ -235,7 +234,7 @@ fn default_cache() -> ByteSize {
 }
 
 /// Leaves room for 128 MiB of sums in a cache of 1 GB, as well as in one of 1 GiB.
-fn default_witness_share() -> f64 {
+pub(crate) fn default_witness_share() -> f64 {
     0.36
 }
 

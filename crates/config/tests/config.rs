@@ -92,6 +92,19 @@ fn a_mistake_is_named_with_its_line() {
 }
 
 #[test]
+fn only_a_cluster_for_testing_goes_without_sums_and_a_backup_of_another_gets_the_default() {
+    let config = NodeConfig { faults: Faults::default(), ..example() };
+    let text = NodeConfig { witness_share: 0.0, ..config.clone() }.to_string();
+    let mistake = NodeConfig::parse(&text, false).unwrap_err();
+    assert_eq!(text.lines().nth(mistake.line - 1), Some("witness_share = 0.0"));
+    assert!(mistake.message.contains("Remove this setting"), "{mistake}");
+    assert_eq!(NodeConfig::parse(&text, true).unwrap().sums_bytes_max(), 0);
+    assert_eq!(NodeConfig::parse_later(&text, false, |_| true).unwrap().witness_share, 0.36);
+    let with = |warming| NodeConfig { warming, ..config.clone() }.sums_bytes_max();
+    assert_eq!([Warming::Own, Warming::Off].map(with), [with(Warming::Hints); 2]);
+}
+
+#[test]
 fn a_limit_on_old_state_is_ignored_and_the_operator_is_told() {
     let config = NodeConfig::parse(&format!("history_blocks = 5_000\n{}", example()), false);
     assert_eq!(config, Ok(NodeConfig { ignored: vec!["history_blocks".into()], ..example() }));

@@ -116,12 +116,17 @@ impl Ledger {
 
     /// The same for a client, who gets no other node's check of it.
     fn confirmed_first_value(&self, key: &Key) -> Result<Value> {
+        match self.has_genesis_matched()? {
+            true => self.first_value(key, Priority::Query),
+            false => Err(Error::Unconfirmed { key: *key, cause: Error::UnmatchedGenesis.into() }),
+        }
+    }
+
+    /// The first call begins its scan, and may wait for a few seconds of that.
+    pub(crate) fn has_genesis_matched(&self) -> Result<bool> {
         let root = self.0.genesis_block.header.state_root;
         let has_matched = self.0.doubt.genesis().and_then(|it| it.has_matched(root));
-        match has_matched.map_err(|error| self.store().notice(error))? {
-            true => self.first_value(key, Priority::Query),
-            false => Err(Error::Alone { key: *key, cause: Error::UnmatchedGenesis.into() }),
-        }
+        Ok(has_matched.map_err(|error| self.store().notice(error))?)
     }
 
     /// `None` if no block before `number` wrote the key.

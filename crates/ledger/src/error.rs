@@ -18,12 +18,10 @@ pub enum Error {
          this value was last written before this node's history"
     )]
     Doubted { number: u64 },
-    #[error("this node's records disagree about {key:?}, and its log cannot decide: {cause}")]
+    #[error(
+        "no second record on this node agrees about {key:?}, and its log cannot decide: {cause}"
+    )]
     Unconfirmed { key: Key, cause: Box<Error> },
-    #[error("no peer confirms this node's only record of {key:?}, and its log cannot: {cause}")]
-    Alone { key: Key, cause: Box<Error> },
-    #[error("no block has written it, and the store was made from this node's genesis")]
-    OnlyGenesis,
     #[error("only this node's genesis state has it, and no scan has matched that with its root")]
     UnmatchedGenesis,
     #[error(

@@ -53,7 +53,7 @@ const INDEX_PATIENCE: Duration = Duration::from_secs(20);
 pub struct Options {
     /// Everything that holds state: the cache's entries, the store's buffers and indexes, and the index of blocks.
     pub cache_bytes: usize,
-    /// The most of that which may go to checking witnesses. With zero, none are checked.
+    /// The most of that which may go to the sums. With zero there are none, which is for tools and tests.
     pub sums_bytes_max: usize,
     /// Decoded blocks. The default holds about five seconds of them at 20,000 payments a second.
     pub blocks_bytes: usize,
@@ -255,7 +255,6 @@ impl Ledger {
         let posted = shared.tagger.posted(&block);
         check_parent(&self.head(), &block)?;
         if block.correction().is_some() {
-            shared.state.condemn_sums();
             shared.doubt.note_correction(block.number());
         }
         shared.index.add(&posted);
@@ -267,6 +266,10 @@ impl Ledger {
         let kept = Kept::new(block.clone(), &posted.tags);
         shared.recent.write().stage(kept);
         shared.state.apply(Position { index, block: block.number() }, &block.writes)?;
+        // Not sooner, or new sums might begin before it, at the wrong root.
+        if block.correction().is_some() {
+            shared.state.condemn_sums();
+        }
         let evicted = self.publish(&mut shared.recent.write(), index);
         shared.heads.send_replace(block.number());
         evicted.into_iter().for_each(Kept::discard);

@@ -44,7 +44,7 @@ mod unnamed;
 
 #[cfg(feature = "testing")]
 pub use accounts::read_rows;
-pub use confirm::{Opinion, Poll, Scan, Testimony};
+pub use confirm::Testimony;
 pub use error::{Error, Result};
 pub use events::{Event, EventRef, Offset, Selection, Stamp, for_each_event, log_matches};
 #[cfg(feature = "testing")]

@@ -85,6 +85,7 @@ impl Node {
         all.extend(replica.timekeeper.alarm());
         all.extend(replica.vitals.alarm());
         all.extend(replica.ledger.state().alarm());
+        all.extend(replica.ledger.state().first_scan_alarm());
         all.extend(replica.ledger.root_alarm());
         all.extend(replica.ledger.index().alarms());
         all.extend(replica.archiver.alarms());

@@ -127,7 +127,8 @@ pub(crate) fn start(
         replication: replication.clone(),
     });
     let data = folder.data();
-    if !forewarn_types::planted("no-checks") {
+    // Only a cluster for testing can be without sums.
+    if config.sums_bytes_max() > 0 && !forewarn_types::planted("no-checks") {
         let damaged = node.damaged.clone();
         ledger.confirm_reads(move || _ = damaged.send_replace(true));
     }

@@ -34,6 +34,7 @@ impl Node {
             .get()
             .map(AsRef::as_ref)
             .filter(|replica: &&Replica| replica.caught_up.load(Ordering::Acquire))
+            .filter(|replica| replica.ledger.state().has_sums())
             .filter(|replica| replica.auditor.is_informed() && !replica.auditor.is_damaged())
             .filter(|it| !it.holds_doubtful_blocks() && !self.owed.is_due(it))
     }

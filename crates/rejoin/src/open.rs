@@ -227,7 +227,9 @@ impl Host for Start<'_> {
     }
 
     fn install(&self, log: &LogReader) -> Result<()> {
-        let Err(failure) = self.site.install_candidate(log) else { return Ok(()) };
+        let Err(failure) = self.site.install_candidate(log, self.options.sums_bytes_max) else {
+            return Ok(());
+        };
         self.was_rejected.set(true);
         if failure.alarm().code() == forewarn_types::alarm::Code::CopyRejected {
             self.had_wrong_root.set(true);

@@ -117,12 +117,12 @@ impl Error {
 
 impl From<forewarn_ledger::Error> for Error {
     fn from(error: forewarn_ledger::Error) -> Self {
-        use forewarn_ledger::Error::{Alone, Doubted, Future, NoRoom, Thinned, Unconfirmed};
+        use forewarn_ledger::Error::{Doubted, Future, NoRoom, Thinned, Unconfirmed};
         match error {
             Future { .. } | Doubted { .. } | Thinned { .. } => Self::failed(error),
             NoRoom => Self::out_of_memory(),
-            // That passes once peers or an archive are in reach, or a scan has ended.
-            Alone { .. } | Unconfirmed { .. } => {
+            // That passes once an archive is in reach, or a scan has ended.
+            Unconfirmed { .. } => {
                 tracing::error!(%error, "a read for the API failed");
                 Self::unavailable(
                     "this node cannot confirm that value now; retry, or try another node",

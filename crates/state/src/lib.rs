@@ -57,7 +57,7 @@ pub use crate::simulated::Simulated;
 use crate::sums::Sums;
 use crate::sums::growth::Growth;
 pub use crate::sums::pace::Urgency;
-pub use crate::sums::scan::save_first_sums;
+pub use crate::sums::scan::{ScannedSums, save_first_sums};
 pub use crate::sums::turns::{Claim, Turns};
 pub use crate::sums::upkeep::{History, Roots, Witnessing};
 
@@ -118,6 +118,7 @@ struct Inner<B> {
     helper: OnceLock<Option<Helper>>,
     /// Larger ones take their place when the state outgrows them. Held while a block is added.
     sums: Option<RwLock<Arc<Sums>>>,
+    has_sums: std::sync::atomic::AtomicBool,
     growth: Growth,
     totals: Totals,
     capacity: Mutex<Capacity>,
@@ -199,6 +200,7 @@ impl<B: Backing> State<B> {
             keeps_writes: false.into(),
             helper: OnceLock::new(),
             sums,
+            has_sums: false.into(),
             growth: Growth::default(),
             totals,
             capacity,
@@ -368,34 +370,23 @@ impl<B: Backing> State<B> {
 
     /// The block whose state root was not what the last scan for sums found.
     pub fn root_mismatch(&self) -> Option<u64> {
-        self.0.growth.mismatch().or(self.complete_sums()?.mismatch())
+        self.0.growth.mismatch().or_else(|| self.complete_sums()?.mismatch())
     }
 
     pub fn usage(&self) -> Usage {
         self.0.totals.usage()
     }
 
-    /// How fast to build the sums that check witnesses, if they are not built yet.
-    pub fn hurry_sums(&self, urgency: Urgency) {
-        self.0.sums.iter().for_each(|sums| sums.read().hurry(urgency));
-    }
-
-    /// Checks no more witnesses until a restart, and then builds the sums afresh. For when a block
-    /// turns out to have had a wrong old value, which is in a sum for good.
-    pub fn condemn_sums(&self) {
-        self.0.sums.iter().for_each(|sums| sums.read().condemn());
-    }
-
-    /// Builds the sums afresh from the store, if they are complete.
-    pub fn remake_sums(&self) {
-        self.complete_sums().inspect(|sums| sums.remake());
+    /// False until its first sums are complete, if it keeps any. It has some from then on.
+    pub fn has_sums(&self) -> bool {
+        self.0.sums.is_none() || self.0.has_sums.load(std::sync::atomic::Ordering::Acquire)
     }
 
     /// The buckets that this node can check witnesses of, by their bits. `None` until it can, and
     /// while they are too large.
     pub fn bucket_bits(&self) -> Option<u8> {
         let sums = self.0.sums.as_ref()?.read();
-        (sums.is_complete() && sums.fit(self.0.store.entry_bytes())).then(|| sums.bits())
+        (sums.checks_witnesses() && sums.fit(self.0.store.entry_bytes())).then(|| sums.bits())
     }
 
     /// The first block that the saved sums need. If that is before `floor`, they are soon saved again.

@@ -276,7 +276,7 @@ impl<B: Backing> Reader<B> {
                 .of(&key, place)
                 .filter(|_| tries(token).is_none_or(|it| it.load(Relaxed) >= Want::TRY))
         };
-        let Some(sums) = state.complete_sums() else {
+        let Some(sums) = state.complete_sums().filter(|it| it.checks_witnesses()) else {
             let bodies =
                 self.misses.iter().zip(places).filter_map(|(miss, place)| body(miss, *place));
             tally.witnesses_unusable += bodies.count() as u64;

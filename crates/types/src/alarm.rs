@@ -67,7 +67,8 @@ codes! {
         NoSoundCopy,
         CopyRejected,
         ForeignData,
-        DataIncomplete;
+        DataIncomplete,
+        SumsMissing;
     RefusesPayments:
         Halted,
         DiskFull,

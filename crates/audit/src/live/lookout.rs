@@ -6,6 +6,7 @@ use crossbeam_channel::Sender;
 use forewarn_block::Block;
 use forewarn_check::check_old;
 use forewarn_ledger::Ledger;
+use forewarn_types::Key;
 
 use super::dispute::Event;
 use super::message::Question;
@@ -15,10 +16,18 @@ use super::message::Question;
 pub(super) fn check(ledger: &Ledger, block: &Arc<Block>, contradictions: &Sender<Event>) {
     if let Some((write, held)) = ledger.state().contradiction(&block.writes)
         && let Err(difference) = check_old(block, write, &held)
-        && !ledger.finds_own_fault([write.key])
+        && !is_own_fault(ledger, write.key)
     {
         let (number, doubted) = (block.number(), Some(write.key));
         let question = Question { block: number, hash: block.hash, head: number, doubted };
         let _ = contradictions.try_send(Event::Found { question, difference });
     }
+}
+
+/// The node then repairs itself. Its log decides if its sums only repeat its store.
+fn is_own_fault(ledger: &Ledger, key: Key) -> bool {
+    if !ledger.finds_own_fault([key]) && ledger.confirms_reads() {
+        drop(ledger.confirm_at(ledger.head_number(), key)());
+    }
+    ledger.is_unsound()
 }

@@ -15,8 +15,6 @@
 //!
 //! A program that disagrees with revm, in a node's own sample or in a confirmed difference, is
 //! retired on every node (`recall`).
-//!
-//! A node that has only one record of a value asks a peer before it shows that to a client (`inquiries`).
 
 mod alarm;
 mod before;
@@ -32,7 +30,6 @@ mod ordered;
 mod recall;
 mod replicas;
 mod retirements;
-mod scanner;
 mod shares;
 mod whole;
 mod withdrawals;
@@ -66,7 +63,6 @@ use tokio::sync::watch;
 use self::alarm::{AlarmFile, Halt};
 use self::dispute::{Dispute, Event, Output};
 use self::examiner::{Errand, Examiner};
-use self::inquiries::Asker;
 use self::message::Inquiry;
 use self::recall::Recall;
 use self::shares::{Desk, Lane, Note, Objector, Teller, Worker, last_sound};
@@ -117,10 +113,7 @@ pub struct Auditor {
     /// It ends with its thread.
     teller: std::sync::Weak<Mutex<Teller>>,
     notes: Sender<Note>,
-    asker: Arc<Asker>,
     inquiries: Sender<(NodeId, Inquiry, Instant)>,
-    /// Their answers wait for members'. On one thread with those, two sources would wait for each other.
-    replicas_inquiries: Sender<(NodeId, Inquiry, Instant)>,
     withdrawals: Withdrawals,
     contradictions: Sender<Event>,
     events: Sender<Event>,
@@ -149,10 +142,6 @@ impl Auditor {
         let (events, inbox) = bounded(EVENTS_MAX);
         let (stop, stopped) = bounded(0);
         let (inquiries, asked) = bounded(inquiries::OPEN_MAX);
-        let (replicas_inquiries, replicas_asked) = bounded(inquiries::OPEN_MAX);
-        let asker = Asker::new(id, cluster.clone());
-        let for_ledger = asker.clone();
-        ledger.consult_peers(move |block, key, poll| for_ledger.ask(block, key, poll));
         let objector = Objector::new(desk.clone(), alarm.clone(), events.clone());
         let recall = Arc::new(Recall::open(data_dir, disk, ledger.clone(), programs.clone()));
         let (examiner, errands) = Examiner::new(id, ledger.clone(), recall.clone(), events.clone());
@@ -169,7 +158,6 @@ impl Auditor {
             file,
             cluster: peers,
             errands,
-            asker: asker.clone(),
             ledger: ledger.clone(),
             distant: BTreeMap::new(),
         };
@@ -190,21 +178,9 @@ impl Auditor {
             threads.push(named("audit-errand").spawn(run_errands)?);
             let ended = stopped.clone();
             threads.push(named("audit-objector").spawn(move || objector.run(&ended))?);
-            ledger.note_scan(forewarn_ledger::Scan::Awaited);
-            let (own, ended) = (ledger.clone(), stopped.clone());
-            let scan = move || scanner::run(&own, &ended);
-            threads.push(named("audit-scan").spawn(scan)?);
             let (own, peers, ended) = (ledger.clone(), cluster.clone(), stopped.clone());
-            let answer = move || {
-                inquiries::answer(&own, &*peers, &asked, &ended, |at, key| own.testify(at, key))
-            };
+            let answer = move || inquiries::answer(&own, &*peers, &asked, &ended);
             threads.push(named("audit-values").spawn(answer)?);
-            let (own, peers, ended) = (ledger.clone(), cluster.clone(), stopped.clone());
-            let vouch = move || {
-                let read = |at, key| own.vouch(at, key);
-                inquiries::answer(&own, &*peers, &replicas_asked, &ended, read)
-            };
-            threads.push(named("audit-vouch").spawn(vouch)?);
             let drive = move || driver.run(&inbox, &contradicted, &stopped);
             threads.push(named("audit-dispute").spawn(drive)?);
             Ok(threads)
@@ -219,9 +195,7 @@ impl Auditor {
             desk,
             teller,
             notes,
-            asker,
             inquiries,
-            replicas_inquiries,
             withdrawals,
             contradictions,
             events,
@@ -325,17 +299,12 @@ impl Auditor {
                     Teller::tell(&teller, &self.notes, from, message);
                 }
             }
-            Ok(Message::Inquiry(it)) => {
-                let is_member = self.cluster.members().contains(&from);
-                let queue = if is_member { &self.inquiries } else { &self.replicas_inquiries };
-                let _ = queue.try_send((from, it, Instant::now()));
-            }
-            Ok(Message::Value { ticket, digest, is_bare }) => {
-                self.asker.hear(from, ticket, digest, is_bare)
-            }
+            Ok(Message::Inquiry(it)) => drop(self.inquiries.try_send((from, it, Instant::now()))),
+            // This node asks nobody.
+            Ok(Message::Value { .. }) => {}
             Ok(Message::Mistaken) if self.cluster.members().contains(&from) => {
                 tracing::warn!(from, "a peer has found that this node gave it a wrong value");
-                self.ledger.doubt_store();
+                self.ledger.state().doubt_store();
             }
             Ok(Message::Blame(blame)) => self.withdrawals.culprits.lock().blame(blame),
             Ok(message) => drop(self.events.try_send(Event::Message { from, message })),
@@ -452,7 +421,6 @@ struct Driver {
     file: AlarmFile,
     cluster: Arc<dyn Cluster>,
     errands: Sender<Errand>,
-    asker: Arc<Asker>,
     ledger: Ledger,
     /// Each peer's last halt, while it is too far ahead.
     distant: BTreeMap<NodeId, Halt>,
@@ -479,11 +447,6 @@ impl Driver {
                 recv(ticks) -> _ => Event::Tick,
                 recv(stopped) -> _ => break,
             };
-            if matches!(event, Event::Tick) {
-                for peer in self.asker.take_mistaken() {
-                    self.cluster.send(peer, Message::Mistaken.to_bytes());
-                }
-            }
             let members = self.cluster.members();
             // It has found the cause itself, and the repair needs no operator.
             if let Event::Message { message: Message::Sound { .. }, .. } = event

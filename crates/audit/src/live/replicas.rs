@@ -1,5 +1,5 @@
-//! What passes between a replica's audit and its source's. The replica checks no block. It is told of halts, and
-//! may ask for a second record of a value.
+//! What passes between a replica's audit and its source's. The replica checks no block. It is told of halts. One
+//! of 0.6.0 may ask for a second record of a value.
 
 use bytes::Bytes;
 use forewarn_types::wire::Wire;

@@ -17,7 +17,6 @@ use std::fmt;
 use std::path::Path;
 use std::time::Duration;
 
-pub(crate) use self::scan::check_snapshot;
 use alloy_primitives::B256;
 use forewarn_block::Genesis;
 use forewarn_cluster::archives::Gaps;

@@ -16,16 +16,8 @@ pub fn check_store(
     threads: usize,
     progress: &Progress,
 ) -> Result<u64> {
-    check_snapshot(&store.snapshot()?, state_root, threads, progress)
-}
-
-/// Its files come first, since damage to one is mended with less than a whole store.
-pub(crate) fn check_snapshot(
-    snapshot: &Snapshot,
-    state_root: B256,
-    threads: usize,
-    progress: &Progress,
-) -> Result<u64> {
+    let snapshot = &store.snapshot()?;
+    // Its files come first, since damage to one is mended with less than a whole store.
     snapshot.check(threads)?;
     let (lattice, entries) = scan_state(snapshot, threads, progress)?;
     let (block, scanned) = (snapshot.position().block, lattice.digest());

@@ -9,7 +9,8 @@ use forewarn_audit::{Progress, check_store, is_genesis_state};
 use forewarn_block::Genesis;
 use forewarn_ledger::{decode_block, read_genesis};
 use forewarn_log::LogReader;
-use forewarn_recovery::{Failure, Peer, Result, ensure};
+use forewarn_recovery::{Peer, Result, ensure};
+use forewarn_state::ScannedSums;
 use forewarn_store::{Checkpoint, Graft, Store};
 use forewarn_types::wire::Wire;
 use forewarn_types::{Niceness, Position, alarm, start_thread};
@@ -112,8 +113,8 @@ fn graft(dir: &Path, lost: &[Part], offered: &Listing) -> Option<Listing> {
 }
 
 impl Site {
-    pub(super) fn install_candidate(&self, log: &LogReader) -> Result<()> {
-        self.check_candidate(log)?;
+    pub(super) fn install_candidate(&self, log: &LogReader, sums_bytes_max: usize) -> Result<()> {
+        self.check_candidate(log, sums_bytes_max)?;
         let (candidate, store) = (self.candidate(), &self.folders.store);
         let listing = folder::listing(&candidate)?;
         folder::remove_files(&self.disk, store, &[])?;
@@ -121,27 +122,37 @@ impl Site {
         folder::remove_all(&self.disk, &candidate)
     }
 
-    /// Scans the whole candidate against the state root of the block that it claims to hold.
-    fn check_candidate(&self, log: &LogReader) -> Result<()> {
+    /// Scans the whole candidate against the state root of the block that it claims to hold. That also gives its sums.
+    fn check_candidate(&self, log: &LogReader, sums_bytes_max: usize) -> Result<()> {
         let genesis = read_genesis(&self.data).map_err(of_ledger)?;
         let store = Store::open_to_check(&self.candidate(), self.disk.clone()).map_err(of_store)?;
         let position = store.position();
         ensure!(position.index <= log.end().index, "the log does not reach the copied store");
-        let state_root = match position.block {
-            0 => genesis.lattice.digest(),
+        let block = match position.block {
+            0 => genesis.block(),
             number => {
-                let block = decode_block(&genesis.spec, number, &log.block(number)?);
-                block.map_err(of_ledger)?.header.state_root
+                decode_block(&genesis.spec, number, &log.block(number)?).map_err(of_ledger)?
             }
         };
-        let entries = scan(&store, state_root).map_err(|error| match error {
-            forewarn_audit::Error::Store(error) => of_store(error),
-            forewarn_audit::Error::State { .. } => {
-                alarm!(CopyRejected, "it does not match its state root").in_full(error).into()
-            }
-            error => Failure::other(error),
-        })?;
-        tracing::info!(block = position.block, entries, "the copy matches its state root");
+        let (root, number) = (block.header.state_root, position.block);
+        let sum = |threads, progress: &Progress| {
+            ScannedSums::of(&store, root, sums_bytes_max, threads, |it| progress.advance(it))
+        };
+        let Some(sums) = scan(sum).map_err(of_store)? else {
+            let in_full =
+                format!("the state at block {number} does not match its state root, {root}");
+            return Err(alarm!(CopyRejected, "it does not match its state root")
+                .in_full(in_full)
+                .into());
+        };
+        tracing::info!(block = number, "the copy matches its state root");
+        // They are right for this chain at that block, whichever store the node then opens.
+        if sums_bytes_max > 0
+            && let Err(error) = sums.save(&self.disk, &self.folders.sums, block.hash)
+        {
+            tracing::warn!(%error, "cannot save the copy's sums, so it will be scanned again");
+        }
+        drop(sums);
         // It has just been scanned, if the copy is made of the same files.
         let parts = |dir: &Path| Checkpoint::read(dir).map(folder::parts).ok();
         if is_genesis_state(&self.folders.genesis)
@@ -156,7 +167,10 @@ impl Site {
     fn check_genesis(&self, genesis: &Genesis) -> Result<()> {
         let dir = &self.folders.genesis;
         let store = Store::open_to_check(dir, self.disk.clone()).map_err(Into::into);
-        match store.and_then(|it| scan(&it, genesis.lattice.digest())) {
+        let root = genesis.lattice.digest();
+        match store
+            .and_then(|it| scan(|threads, progress| check_store(&it, root, threads, progress)))
+        {
             Ok(_) => {}
             Err(error @ forewarn_audit::Error::State { .. }) => {
                 tracing::error!(
@@ -171,7 +185,8 @@ impl Site {
     }
 }
 
-fn scan(store: &Store, state_root: alloy_primitives::B256) -> forewarn_audit::Result<u64> {
+/// Runs `check` with its number of threads, and reports its progress.
+fn scan<T: Send>(check: impl FnOnce(usize, &Progress) -> T + Send) -> T {
     let threads =
         std::thread::available_parallelism().map_or(1, usize::from).min(CHECK_THREADS_MAX);
     let (progress, (sender, result)) = (Progress::default(), mpsc::sync_channel(1));
@@ -179,7 +194,7 @@ fn scan(store: &Store, state_root: alloy_primitives::B256) -> forewarn_audit::Re
         let progress = &progress;
         start_thread(scope, "check-copy", move || {
             Niceness::Upkeep.set();
-            sender.send(check_store(store, state_root, threads, progress))
+            sender.send(check(threads, progress))
         });
         let mut report = Report::new("checking the copy", "entries", 0);
         loop {

@@ -20,7 +20,7 @@ pub(crate) mod turns;
 pub(crate) mod upkeep;
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use forewarn_store::Salt;
@@ -31,7 +31,6 @@ use forewarn_types::{
 use parking_lot::Mutex;
 
 use self::changes::Unwritten;
-use self::pace::Urgency;
 use self::prints::{Class, DELETED, Prints};
 use crate::cache::GROUP;
 use crate::sync::AtomicU64;
@@ -51,13 +50,11 @@ pub(crate) struct Sums {
     complete: AtomicBool,
     /// If they are from a file, when they should be complete.
     due: Option<Instant>,
-    /// They were given a wrong old value, and prove nothing any more.
+    /// They were given a wrong old value. A forged witness might then pass, so they check none. But a bucket of the
+    /// store that agrees with them is still right.
     condemned: AtomicBool,
-    /// They dispute a store that matches the state root.
-    is_stale: AtomicBool,
     /// See [`Self::mismatch`]. It is set before they are complete.
     mismatch: OnceLock<u64>,
-    urgency: AtomicU8,
     /// How far the scan that builds them has come.
     strides: std::sync::atomic::AtomicU64,
     /// The oldest block of their file, while a start could use that.
@@ -103,9 +100,7 @@ impl Sums {
             complete: AtomicBool::new(false),
             due: None,
             condemned: AtomicBool::new(false),
-            is_stale: AtomicBool::new(false),
             mismatch: OnceLock::new(),
-            urgency: AtomicU8::new(Urgency::Someday as u8),
             strides: 0.into(),
             filed_from: u64::MAX.into(),
             floor: 0.into(),
@@ -138,7 +133,11 @@ impl Sums {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.complete.load(Ordering::Acquire) && !self.is_condemned()
+        self.complete.load(Ordering::Acquire)
+    }
+
+    pub fn checks_witnesses(&self) -> bool {
+        self.is_complete() && !self.is_condemned()
     }
 
     /// Waits for sums that lack only the last few blocks before the opening.
@@ -158,21 +157,13 @@ impl Sums {
         self.condemned.store(true, Ordering::Release);
     }
 
-    pub fn remake(&self) {
-        self.is_stale.store(true, Ordering::Relaxed);
+    /// A start trusts any file that it accepts.
+    fn is_worth_saving(&self) -> bool {
+        self.mismatch().is_none() && !self.is_condemned()
     }
 
     fn is_condemned(&self) -> bool {
         self.condemned.load(Ordering::Acquire)
-    }
-
-    pub fn hurry(&self, urgency: Urgency) {
-        self.urgency.store(urgency as u8, Ordering::Relaxed);
-    }
-
-    fn urgency(&self) -> Urgency {
-        [Urgency::Someday, Urgency::Soon, Urgency::Now]
-            [usize::from(self.urgency.load(Ordering::Relaxed))]
     }
 
     pub fn declare_complete(&self) {

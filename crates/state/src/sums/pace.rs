@@ -1,4 +1,4 @@
-//! How fast the state is scanned for its sums.
+//! How fast the state is scanned for new sums while others serve.
 //!
 //! Even at the lowest priority a scan slows a busy node: it shares cores with the pipeline's
 //! hyperthreads, and leaves its wake-ups no idle one. But it must not dawdle either: its snapshot
@@ -11,18 +11,14 @@ use forewarn_types::process_cpu_time;
 
 /// A scan rests after this many entries, or about a millisecond.
 pub(super) const STRIDE: usize = 4096;
-/// The scan then takes a few hundredths of a core, and about four minutes for each gigabyte.
-const LONG_REST: Duration = Duration::from_millis(200);
 /// Also the time over which the node's use of its cores is measured.
-const SHORT_REST: Duration = Duration::from_millis(50);
+const REST: Duration = Duration::from_millis(50);
 /// The share of its cores that a node may use, scan included, before they stop being spare.
 const SPARE_BELOW: f32 = 0.6;
 
 /// How soon the sums are needed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
-    /// The node is starting, or leads with a queue.
-    Someday,
     /// They get the cores that are spare.
     Soon,
     /// Payments wait for a disk that witnesses would relieve.
@@ -48,9 +44,8 @@ impl Pace {
     /// Follows each stride.
     pub fn rest(&mut self, urgency: Urgency) {
         match urgency {
-            Urgency::Someday => thread::sleep(LONG_REST),
             Urgency::Soon if self.is_crowded(Instant::now(), process_cpu_time) => {
-                thread::sleep(SHORT_REST)
+                thread::sleep(REST)
             }
             Urgency::Soon | Urgency::Now => {}
         }
@@ -58,7 +53,7 @@ impl Pace {
 
     fn is_crowded(&mut self, now: Instant, used: impl FnOnce() -> Duration) -> bool {
         let elapsed = now - self.looked_at;
-        if elapsed >= SHORT_REST {
+        if elapsed >= REST {
             let used = used();
             self.crowded = (used - self.used).div_duration_f32(elapsed) > self.cores * SPARE_BELOW;
             (self.looked_at, self.used) = (now, used);
@@ -76,7 +71,7 @@ mod tests {
         let (mut now, mut used) = (Instant::now(), Duration::ZERO);
         let mut pace = Pace { cores: 8.0, looked_at: now, used, crowded: false };
         let crowded = [4, 6, 5, 3].map(|busy_cores| {
-            (now, used) = (now + SHORT_REST, used + SHORT_REST * busy_cores);
+            (now, used) = (now + REST, used + REST * busy_cores);
             pace.is_crowded(now, || used)
         });
         assert_eq!(crowded, [false, true, true, false]);

@@ -10,8 +10,10 @@ use forewarn_disk::Disk;
 use forewarn_store::{Options, Snapshot, Store};
 use forewarn_types::{Bucket, Key, Value};
 
+use super::changes::Changes;
 use super::pace::{Pace, STRIDE};
 use super::{Sums, saved, upkeep};
+use crate::Result;
 use crate::witnesses::Tokens;
 
 /// The sums that one pass over a new cluster's state builds, unless one node's are larger.
@@ -63,7 +65,7 @@ pub(super) fn scan(
     root: Option<B256>,
     threads: usize,
     rest: impl Fn(&mut Pace) + Sync,
-) -> io::Result<bool> {
+) -> Result<bool> {
     let tallies = snapshot.scan(threads, |tally: &mut Tally, key, value| {
         if root.is_some() {
             tally.lattice.add(key, value);
@@ -75,11 +77,41 @@ pub(super) fn scan(
         }
     });
     let mut lattice = Lattice::default();
-    for mut tally in tallies.map_err(io::Error::other)? {
+    for mut tally in tallies? {
         tally.hand_in(all);
         lattice.merge(&tally.lattice);
     }
     Ok(root.is_none_or(|root| root == lattice.digest()))
+}
+
+/// The sums of a closed store that has matched its state root.
+pub struct ScannedSums(Sums);
+
+impl ScannedSums {
+    /// Checks a store that a node is about to take for its own. `None` if it contradicts `root`. `bytes_max` is as
+    /// in [`upkeep::Witnessing`], and `scanned` is told of each few thousand entries.
+    pub fn of(
+        store: &Store,
+        root: B256,
+        bytes_max: usize,
+        threads: usize,
+        scanned: impl Fn(u64) + Sync,
+    ) -> Result<Option<Self>> {
+        let snapshot = store.snapshot()?;
+        // Its files come first, since damage to one is mended with less than a whole store.
+        snapshot.check(threads)?;
+        let bits = upkeep::bits(upkeep::Witnessing::BITS_MIN, bytes_max, store.entry_bytes());
+        let sums = Sums::new(rand::random(), store.salt(), bits, store.position().block);
+        let matches = scan(&[&sums], &snapshot, Some(root), threads, |_| scanned(STRIDE as u64))?;
+        Ok(matches.then_some(Self(sums)))
+    }
+
+    /// In the place of the node's earlier ones. `hash` is that of the store's block.
+    pub fn save(&self, disk: &Disk, file: &Path, hash: B256) -> io::Result<()> {
+        saved::save(disk, file, &self.0, |_| Ok(()), |_| Ok(hash))?;
+        Changes::beside(file, disk.clone()).remove_through(u64::MAX);
+        Ok(())
+    }
 }
 
 /// Saves the sums of the closed store in `dir` to each of `files`, under a secret for each. Nodes
@@ -100,7 +132,9 @@ pub fn save_first_sums(
     for files in files.chunks(((PASS_BYTES_MAX / size_of::<u64>()) >> bits).max(1)) {
         let new = |_| Sums::new(rand::random(), store.salt(), bits, store.position().block);
         let all: Vec<_> = files.iter().map(new).collect();
-        if !scan(&Vec::from_iter(&all), &snapshot, root.take(), threads, |_| ())? {
+        if !scan(&Vec::from_iter(&all), &snapshot, root.take(), threads, |_| ())
+            .map_err(io::Error::other)?
+        {
             return Err(io::Error::other("the new store does not match its state root"));
         }
         for (file, sums) in files.iter().zip(&all) {

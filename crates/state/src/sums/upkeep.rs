@@ -1,8 +1,9 @@
 //! Sizes the sums, completes them in the background, and saves them now and then.
 
+use std::convert::Infallible;
 use std::io;
 use std::path::PathBuf;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::thread;
@@ -15,7 +16,7 @@ use forewarn_types::{Bucket, Write, start_thread};
 use metrics::gauge;
 use parking_lot::Mutex;
 
-use super::build::{Chain, RETRY_EVERY, THREADS, UNREADABLE_TIME_MAX};
+use super::build::{Chain, Haste, RETRY_EVERY, THREADS};
 use super::build::{await_applied, await_log, snapshot_for};
 use super::changes::{self, Changes};
 use super::growth::{Grower, Room};
@@ -93,12 +94,20 @@ pub(crate) struct Prepared {
 
 impl Prepared {
     pub fn start(self, state: Weak<Inner<Store>>) -> io::Result<()> {
-        let mut upkeep = self.upkeep;
-        let mut next = Some((Arc::downgrade(&self.sums), self.opening));
+        let (mut upkeep, mut next) =
+            (self.upkeep, Some((Arc::downgrade(&self.sums), self.opening)));
         let run = move || {
             while let Some((sums, opening)) = next {
-                let bits = upkeep.run(&state, &sums, opening);
-                next = bits.and_then(|bits| upkeep.begin_again(&state, bits));
+                next = match upkeep.complete(&sums, opening) {
+                    Ok(due) => upkeep.keep(&state, due).map(|never| match never {}),
+                    // The state was closed, and the file is as good as it was.
+                    Err(error) if error.kind() == io::ErrorKind::Interrupted => None,
+                    Err(error) => {
+                        tracing::warn!(%error, "scanning the state for new sums");
+                        thread::sleep(RETRY_EVERY);
+                        upkeep.begin_again(&state)
+                    }
+                };
             }
         };
         thread::Builder::new().name("sums".into()).spawn(run).map(drop)
@@ -182,50 +191,30 @@ impl Upkeep {
         Ok((sums, saved))
     }
 
-    /// Returns the bits of the sums that should be built in place of these, if it comes to that.
-    fn run(&self, state: &Weak<Inner<Store>>, weak: &Weak<Sums>, opening: Opening) -> Option<u8> {
-        let (ready, started) = (gauge!("forewarn_witness_sums_ready"), Instant::now());
-        ready.set(0);
-        let sums = weak.upgrade()?;
+    /// Returns the weight at which they are to be saved.
+    fn complete(&self, sums: &Weak<Sums>, opening: Opening) -> io::Result<u64> {
+        let (sums, started) = (sums.upgrade().ok_or(io::ErrorKind::Interrupted)?, Instant::now());
+        gauge!("forewarn_witness_sums_ready").set(0);
         let scanned = matches!(opening, Opening::Scan(_));
-        let completed = match opening {
+        let unsaved = match opening {
             Opening::Scan(snapshot) => {
-                self.chain.build(&sums, self.opened_at, snapshot).map(|()| 0)
+                self.chain.build(&sums, self.opened_at, snapshot, Haste::First).map(|()| 0)?
             }
             Opening::Saved(saved) => {
-                self.await_commit(&sums, &saved).and_then(|()| self.close_gap(&sums, &saved))
-            }
-        };
-        let unsaved = match completed {
-            Ok(weight) => weight,
-            // The state was closed, and the file is as good as it was.
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => return None,
-            Err(error) if error.kind() == io::ErrorKind::TimedOut => return Some(sums.bits),
-            Err(error) if !scanned || sums.is_condemned() => return self.give_up(&sums, &error),
-            Err(error) => {
-                tracing::warn!(%error, "witnessed hints are off until another scan");
-                sums.filed_from.store(u64::MAX, Relaxed);
-                let bits = { sums }.bits;
-                thread::sleep(started.elapsed().clamp(RETRY_EVERY, UNREADABLE_TIME_MAX));
-                return Some(bits);
+                self.await_commit(&sums, &saved).and_then(|()| self.close_gap(&sums, &saved))?
             }
         };
         if sums.mismatch().is_some() {
             self.remove_files();
         }
         sums.declare_complete();
-        ready.set(1);
         tracing::info!(scanned, bits = sums.bits, took = ?started.elapsed(), "ready for witnesses");
         let is_filed = !scanned && self.file.exists();
-        let due = if is_filed { between_saves(&sums).saturating_sub(unsaved) } else { 0 };
-        drop(sums);
-        let bits = self.keep(state, due);
-        ready.set(0);
-        bits
+        Ok(if is_filed { between_saves(&sums).saturating_sub(unsaved) } else { 0 })
     }
 
-    /// Saves the sums that are complete, first at the weight `due`, and has finer ones follow them.
-    fn keep(&self, state: &Weak<Inner<Store>>, mut due: u64) -> Option<u8> {
+    /// Until the state closes, saves the sums, first at the weight `due`, and has new ones follow them.
+    fn keep(&self, state: &Weak<Inner<Store>>, mut due: u64) -> Option<Infallible> {
         let mut grower = Grower::new(state.clone(), self.chain.clone(), self.room);
         loop {
             if grower.step()? {
@@ -233,11 +222,11 @@ impl Upkeep {
             }
             let sums = state.upgrade()?.sums.as_ref()?.read().clone();
             gauge!("forewarn_witness_bucket_bits").set(sums.bits);
-            if let Err(error) = sound(&sums) {
-                return self.give_up(&sums, &error);
-            }
-            if sums.is_stale.load(Relaxed) {
-                return Some(sums.bits);
+            gauge!("forewarn_witness_sums_ready").set(u8::from(sums.checks_witnesses()));
+            state.upgrade()?.has_sums.store(true, Release);
+            // The next start then scans, and does not meet the same block.
+            if sums.is_condemned() && sums.filed_from.swap(u64::MAX, Relaxed) != u64::MAX {
+                self.remove_files();
             }
             self.write_changes(&sums);
             let applied = sums.applied.lock();
@@ -245,7 +234,7 @@ impl Upkeep {
             drop(applied);
             let floor = sums.floor.load(Relaxed);
             let is_due = weight >= due || (sums.filed_from.load(Relaxed) < floor && floor <= block);
-            if is_due && sums.mismatch().is_none() {
+            if is_due && sums.is_worth_saving() {
                 due = weight + between_saves(&sums);
                 let pace = |file: &_| saved::slowly(file).map(|()| self.write_changes(&sums));
                 let hash = |block| self.hash(&sums, block);
@@ -261,25 +250,15 @@ impl Upkeep {
         }
     }
 
-    /// Puts empty sums in the place of some that are of no use.
-    fn begin_again(
-        &mut self,
-        state: &Weak<Inner<Store>>,
-        bits: u8,
-    ) -> Option<(Weak<Sums>, Opening)> {
-        tracing::info!(bits, "making new sums; witnesses are off during a scan");
+    /// Puts empty sums in the place of some that could not be completed.
+    fn begin_again(&mut self, state: &Weak<Inner<Store>>) -> Option<(Weak<Sums>, Opening)> {
         let inner = state.upgrade()?;
+        let bits = inner.sums.as_ref()?.read().bits;
         let new = Sums::new(rand::random(), inner.store.salt(), bits, inner.store.position().block);
         let new = Arc::new(new.with_prints(prints_bytes(bits, self.room.bytes)));
         let mut sums = inner.sums.as_ref()?.write();
-        if let Err(error) = sound(&sums) {
-            let old = sums.clone();
-            drop(sums);
-            return self.give_up(&old, &error);
-        }
         self.opened_at = sums.applied.lock().block;
         new.applied.lock().block = self.opened_at;
-        new.hurry(sums.urgency());
         let (weak, old) = (Arc::downgrade(&new), std::mem::replace(&mut *sums, new));
         drop(sums);
         drop((old, inner));
@@ -295,21 +274,13 @@ impl Upkeep {
 
     fn write_changes(&self, sums: &Sums) {
         let blocks = sums.applied.lock().unwritten.take_if_full(between_saves(sums));
-        let Some(blocks) = blocks.filter(|_| sums.mismatch().is_none()) else {
+        let Some(blocks) = blocks.filter(|_| sums.is_worth_saving()) else {
             return;
         };
         let hash = self.hash(sums, blocks.last());
         if let Err(error) = hash.and_then(|hash| self.changes.write(sums, &blocks, hash)) {
             tracing::warn!(%error, "cannot save the changes to the sums");
         }
-    }
-
-    fn give_up<T>(&self, sums: &Sums, error: &io::Error) -> Option<T> {
-        sums.filed_from.store(u64::MAX, Relaxed);
-        tracing::warn!(%error, "witnessed hints are off until a restart");
-        // The next start then scans, and does not meet the same block.
-        self.remove_files();
-        None
     }
 
     fn remove_files(&self) {
@@ -324,7 +295,8 @@ impl Upkeep {
         if last <= self.opened_at {
             return Ok(());
         }
-        await_applied(sums, last)?;
+        // Otherwise it would wait for a block that only its own clients could cause.
+        await_applied(sums, last, || saved.check((self.chain.history)(last)?.0))?;
         saved.check(self.await_block(sums, last)?.0)
     }
 

@@ -158,7 +158,9 @@ impl<'a> Hearing<'a> {
 impl<B: Backing> State<B> {
     /// Whether this node, as leader, would take the key's value from the witness. It fills nothing. For benchmarks.
     pub fn passes(&self, key: &Key, witness: Witness) -> bool {
-        let Some(sums) = self.complete_sums() else { return false };
+        let Some(sums) = self.complete_sums().filter(|it| it.checks_witnesses()) else {
+            return false;
+        };
         let (mut all, place) = (Witnesses::default(), sums.salt().place(key));
         all.push(witness);
         let (mut tokens, mut has_passed) = (Tokens::default(), false);

@@ -9,6 +9,7 @@ use forewarn_evm::{Machine, Programs};
 use forewarn_ledger::Error::Unconfirmed;
 use forewarn_ledger::Ledger;
 use forewarn_state::Reader;
+use forewarn_types::Key;
 use metrics::{Counter, counter};
 
 use super::desk::{Desk, Job, Piece};
@@ -23,9 +24,7 @@ use crate::live::whole::{StateRoots, count};
 
 /// After so many rounds of reads a transaction is still run to find its cold keys. Then it waits for each in turn.
 const GUESSING_ROUNDS: usize = 4;
-/// Before a vote against a transaction, others are asked about so many of its keys. After that time,
-/// those whose turn has not come are left out.
-const ASKED_KEYS_MAX: usize = 256;
+/// Before a vote against a transaction, the log has so long to confirm the values that have no other record.
 const ASKING_TIME: Duration = Duration::from_secs(3);
 
 pub(super) enum Outcome {
@@ -176,7 +175,7 @@ impl Worker {
     }
 }
 
-/// Whether a second record disputes a value that this node has for the transaction. It then repairs or scans itself, and
+/// Whether a value that this node has for the transaction is disputed, or unconfirmed. It then repairs or scans itself, and
 /// its word must not count: two followers that are wrong alike would have a right block withdrawn.
 fn is_own_fault(
     ledger: &Ledger,
@@ -199,15 +198,17 @@ fn is_own_fault(
     if ledger.finds_own_fault(state.read.iter().copied()) {
         return true;
     }
-    // In a dispute, or with no second record, it takes a peer's word or the log's. A wrong block waits meanwhile.
-    let (covered, alone): (Vec<_>, Vec<_>) =
-        state.read.iter().partition(|key| ledger.state().has_second_record(key));
-    let asked = finding.doubted.iter().chain(covered).chain(alone.into_iter().take(ASKED_KEYS_MAX));
-    let reads = Vec::from_iter(asked.map(|key| ledger.confirm_at(applied, *key)));
+    // In a dispute, or with no second record, it takes the log's word. A wrong block waits meanwhile.
+    let start =
+        |key: &Key| (ledger.state().has_second_record(key), ledger.confirm_at(applied, *key));
+    let reads = Vec::from_iter(finding.doubted.iter().chain(&state.read).map(start));
     let began = Instant::now();
-    let mut reads = reads.into_iter().take_while(|_| began.elapsed() < ASKING_TIME);
-    // That has asked for a scan, which decides.
-    let is_disputed = reads.any(|read| matches!(read(), Err(Unconfirmed { .. })));
+    let is_disputed =
+        reads.into_iter().any(|(is_covered, read)| match began.elapsed() < ASKING_TIME {
+            // That has asked for a scan, which decides.
+            true => matches!(read(), Err(Unconfirmed { .. })),
+            false => !is_covered,
+        });
     is_disputed || ledger.is_unsound()
 }
 
