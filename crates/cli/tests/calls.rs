@@ -41,7 +41,6 @@ fn a_payment_reads_nothing_that_its_fill_has_read_and_still_has_its_witnesses() 
         reads() == filled && heard() >= unheard + 2.0
     });
     assert!(is_spared);
-    assert_eq!(follower.metric("forewarn_peer_confirmations_total"), 0.0);
 }
 
 #[test]
@@ -49,8 +48,9 @@ fn a_call_gets_no_wrong_value_from_its_store_with_sums_or_without() {
     const FAULTY: u8 = 2;
     let (sound, spoilt) = (Wallet::new(0).address, Wallet::new(1).address);
     for has_sums in [true, false] {
-        let mut devnet = Devnet::start(5, if has_sums { &[] } else { &["--witness-share", "0"] });
-        devnet.rot(FAULTY, &[spoilt]);
+        let mut devnet = Devnet::start(5, &[]);
+        let spoil = if has_sums { Devnet::rot } else { Devnet::invent };
+        spoil(&mut devnet, FAULTY, &[spoilt]);
         devnet.start_node(FAULTY);
         devnet.wait_until_serving(FAULTY);
         let node = devnet.client(FAULTY);

@@ -68,7 +68,12 @@ fn a_merge_that_gets_no_thread_is_put_off() {
 
 #[test]
 fn a_scan_that_gets_no_thread_waits_for_one() {
-    let (nodes, id, faults) = start("sums", false);
+    let mut nodes = Devnet::start(5, &[]);
+    let (id, faults) = (nodes.follower(), ReadFaults::new(&mut nodes));
+    // A node that is emptied has its sums from the check of its copy.
+    nodes.invent(id, &[]);
+    faults.refuse_threads("sums");
+    nodes.start_node(id);
     eventually("it is refused a thread", || has_met_the_limit(&nodes, id).then_some(()));
     faults.end();
     nodes.wait_until_serving(id);

@@ -3,7 +3,7 @@
 mod harness;
 
 use alloy_primitives::{Address, U256};
-use forewarn_config::NodeFolder;
+use forewarn_ledger::testing::BALANCE;
 use harness::{Devnet, Signal, Wallet, eventually, succeeds};
 use serde_json::json;
 
@@ -20,13 +20,14 @@ fn with_sums_of_a_wrong_store(wrong: &[Address]) -> Devnet {
     devnet
 }
 
-/// No node has any, as just after an upgrade.
+/// No node has any at its start, as after an upgrade from `warming = "self"`.
 fn without_sums(wrong: &[Address]) -> Devnet {
-    let mut devnet = Devnet::start(5, &["--witness-share", "0"]);
-    assert_eq!(NodeFolder::new(devnet.node_dir(FAULTY)).load_config().unwrap().sums_bytes_max(), 0);
-    devnet.rot(FAULTY, wrong);
-    devnet.start_node(FAULTY);
-    devnet.wait_until_serving(FAULTY);
+    let mut devnet = Devnet::start(5, &[]);
+    devnet.stop();
+    devnet.rot_folder(FAULTY, "data/store", wrong);
+    (0..5).for_each(|id| std::fs::remove_file(devnet.node_dir(id).join("data/sums")).unwrap());
+    (0..5).for_each(|id| devnet.start_node(id));
+    (0..5).for_each(|id| devnet.wait_until_serving(id));
     devnet
 }
 
@@ -102,9 +103,9 @@ fn sums_that_were_built_from_a_wrong_store_confirm_no_refusal() {
 
 #[test]
 fn sums_that_were_built_from_a_sound_store_need_no_peer() {
-    let devnet = with_sums_of_a_wrong_store(&[]);
-    assert_eq!(first_balance(&devnet, PAYEE), U256::ZERO);
-    assert_eq!(devnet.client(FAULTY).metric("forewarn_peer_confirmations_total"), 0.0);
+    let mut devnet = with_sums_of_a_wrong_store(&[]);
+    [0, 1, 3, 4].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
+    assert_eq!(devnet.client(FAULTY).balance(PAYEE, &json!("0x0")), U256::ZERO);
 }
 
 #[test]
@@ -115,9 +116,8 @@ fn a_node_without_sums_gives_no_wrong_read() {
 #[test]
 fn stores_that_are_wrong_alike_do_not_confirm_each_other() {
     let mut devnet = without_sums(&[PAYEE]);
-    // The first peer that it asks is one of these, whichever leads.
     for id in [FAULTY + 1, FAULTY + 2] {
-        devnet.rot(id, &[PAYEE]);
+        devnet.invent(id, &[PAYEE]);
         devnet.start_node(id);
         devnet.wait_until_serving(id);
     }
@@ -126,11 +126,11 @@ fn stores_that_are_wrong_alike_do_not_confirm_each_other() {
 }
 
 #[test]
-fn a_node_without_usable_sums_asks_a_peer_that_has_some_once_for_a_key() {
+fn a_node_without_usable_sums_reads_a_sound_key_by_its_genesis() {
     let devnet = with_sums_of_a_wrong_store(&[PAYEE]);
-    let funds = first_balance(&devnet, Wallet::new(0).address);
-    assert_eq!(first_balance(&devnet, Wallet::new(0).address), funds);
-    assert_eq!(devnet.client(FAULTY).metric("forewarn_peer_confirmations_total"), 1.0);
+    (0..2).for_each(|_| {
+        assert_eq!(first_balance(&devnet, Wallet::new(0).address), U256::from(BALANCE))
+    });
 }
 
 #[test]
@@ -139,7 +139,7 @@ fn a_leader_without_sums_refuses_no_sound_payment() {
 }
 
 #[test]
-fn a_node_without_sums_asks_its_log_if_no_peer_has_sums_or_none_answers() {
+fn a_node_without_usable_sums_asks_its_log_and_needs_no_peer() {
     let mut devnet = without_sums(&[PAYEE]);
     let (mut wallet, written, funds) =
         (Wallet::new(0), [1, 2].map(Address::repeat_byte), U256::from(5));
@@ -150,20 +150,21 @@ fn a_node_without_sums_asks_its_log_if_no_peer_has_sums_or_none_answers() {
     devnet.wait_until_serving(FAULTY);
     assert_eq!(first_balance(&devnet, written[0]), funds);
     assert_eq!(first_balance(&devnet, written[0]), funds);
-    assert_eq!(devnet.client(FAULTY).metric("forewarn_peer_confirmations_total"), 0.0);
 
     [0, 1, 3, 4].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
     assert_eq!(devnet.client(FAULTY).balance(written[1], &last["blockNumber"]), funds);
-    for unwritten in [Wallet::new(1).address, PAYEE] {
-        devnet.client(FAULTY).try_call("eth_getBalance", json!([unwritten, "0x0"])).unwrap_err();
-    }
+    assert_eq!(
+        devnet.client(FAULTY).balance(Wallet::new(1).address, &json!("0x0")),
+        U256::from(BALANCE)
+    );
+    devnet.client(FAULTY).try_call("eth_getBalance", json!([PAYEE, "0x0"])).unwrap_err();
 }
 
 #[test]
 fn the_genesis_that_a_store_was_made_from_does_not_confirm_it() {
-    for flags in [&[][..], &["--witness-share", "0"]] {
-        let mut devnet = Devnet::start(5, flags);
-        devnet.rot(FAULTY, &[PAYEE]);
+    for spoil in [Devnet::rot, Devnet::invent] {
+        let mut devnet = Devnet::start(5, &[]);
+        spoil(&mut devnet, FAULTY, &[PAYEE]);
         devnet.rot_folder(FAULTY, "data/genesis", &[PAYEE]);
         devnet.start_node(FAULTY);
         devnet.wait_until_serving(FAULTY);
@@ -247,8 +248,9 @@ fn a_node_that_has_replaced_its_wrong_store_has_an_alarm() {
 
 #[test]
 fn a_wrong_genesis_does_not_condemn_sound_stores_for_ever() {
-    let mut devnet = Devnet::start(5, &["--witness-share", "0"]);
-    devnet.end_node(FAULTY, Signal::TERM);
+    let mut devnet = Devnet::start(5, &[]);
+    // Only a node whose sums confirm nothing asks its genesis.
+    devnet.invent(FAULTY, &[Address::repeat_byte(0x79)]);
     devnet.rot_folder(FAULTY, "data/genesis", &[PAYEE]);
     devnet.start_node(FAULTY);
     assert_eq!(first_balance(&devnet, PAYEE), U256::ZERO);

@@ -187,6 +187,9 @@ impl StoppedChain {
                 ledger.apply(&entry, None).unwrap();
             }
         }
+        while !ledger.state().has_sums() {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
         TestChain { tip: ledger.tip().unwrap(), ledger, log, folder: self }
     }
 }
@@ -211,6 +214,8 @@ impl TestChain {
         blocks_bytes: 16 << 20,
         hash_span: std::time::Duration::MAX,
     };
+
+    pub const WITH_SUMS: Options = Options { sums_bytes_max: 1 << 16, ..Self::OPTIONS };
 
     /// A chain of [`SPEC`] whose genesis holds [`genesis_state`] and `state`.
     pub fn new(state: impl IntoIterator<Item = (Key, Value)>, options: Options) -> Self {

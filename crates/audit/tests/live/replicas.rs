@@ -62,7 +62,11 @@ pub struct Replicas {
 
 impl Replicas {
     pub fn new() -> Self {
-        let chains = (0..NODES).map(|_| TestChain::default()).collect();
+        Self::with(TestChain::OPTIONS)
+    }
+
+    pub fn with(options: forewarn_ledger::Options) -> Self {
+        let chains = (0..NODES).map(|_| TestChain::new([], options.clone())).collect();
         let replicas =
             Self { auditors: Arc::default(), chains, wallet: Wallet::new(0), rulings: unbounded() };
         (0..NODES).for_each(|id| replicas.start(id));

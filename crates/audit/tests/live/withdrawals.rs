@@ -159,7 +159,7 @@ fn two_followers_without_sums_that_misread_one_key_have_no_right_block_withdrawn
 #[test]
 fn two_followers_whose_logs_cannot_decide_a_misread_key_have_no_right_block_withdrawn() {
     for is_genesis_dropped in [false, true] {
-        let mut replicas = Replicas::new();
+        let mut replicas = Replicas::with(TestChain::WITH_SUMS);
         [1, 4].into_iter().for_each(|id| replicas.stop(id));
         let rot = [Write { key: Key::Account(REGISTER), old: Value::Absent, new: Value::Absent }];
         for chain in &replicas.chains[2..=3] {

@@ -45,7 +45,7 @@ fn a_wrong_value_that_only_the_genesis_could_contradict_is_repaired() {
 
 #[test]
 #[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
-fn without_sums_members_and_replicas_believe_a_majority_of_stores_and_no_two() {
+fn members_and_replicas_that_lost_their_sums_believe_only_a_store_that_matches_the_root() {
     const REPLICA: u8 = 5;
     let idle = |number: u8| Address::repeat_byte(0x80 + number);
     let (wrong_on_two, cold) = (idle(0x10), |id: u8| idle(0x20 + id));
@@ -58,13 +58,9 @@ fn without_sums_members_and_replicas_believe_a_majority_of_stores_and_no_two() {
     succeeds(&mut devnet.command(&["restart", "--drain=300ms"]));
     devnet.add_replica(REPLICA);
     let restart = |devnet: &mut Devnet, id, wrong: &[Address]| {
-        devnet.rot(id, wrong);
-        let folder = NodeFolder::new(devnet.node_dir(id));
-        let mut config = folder.load_config().unwrap();
-        // No sums, and no scan repairs a store.
-        config.witness_share = 0.0;
+        devnet.invent(id, wrong);
+        // No scan repairs a store.
         devnet.pass_unchecked(id);
-        folder.save_config(&config).unwrap();
         devnet.start_node(id);
         devnet.wait_until_serving(id);
     };
@@ -72,18 +68,16 @@ fn without_sums_members_and_replicas_believe_a_majority_of_stores_and_no_two() {
 
     let latest = json!("latest");
     for id in 0..=REPLICA {
-        let ask = || devnet.client(id).try_call("eth_getBalance", json!([cold(id), latest])).ok();
-        assert_eq!(eventually("its store has matched the root", ask), "0x0");
-        assert_eq!(devnet.client(id).metric("forewarn_peer_confirmations_total"), 1.0);
+        assert_eq!(devnet.client(id).balance(cold(id), &latest), U256::ZERO);
     }
     let funds = |id| devnet.client(id).balance(Wallet::new(3).address, &latest);
     assert!(funds(REPLICA) > U256::ZERO);
     assert_eq!(funds(REPLICA), funds(0));
 
-    // Even sound stores are not believed while they are only two.
+    // A sound store needs no other.
     let head = devnet.client(2).try_call("eth_blockNumber", json!([])).unwrap();
     [0, 1, 4].into_iter().for_each(|id| devnet.end_node(id, Signal::KILL));
-    assert_unconfirmed(devnet, 2, cold(0x10), &head);
+    assert_eq!(devnet.client(2).balance(cold(0x10), &head), U256::ZERO);
     [0, 1, 4].into_iter().for_each(|id| devnet.start_node(id));
     (0..=REPLICA).for_each(|id| devnet.wait_until_serving(id));
 
@@ -97,7 +91,7 @@ fn without_sums_members_and_replicas_believe_a_majority_of_stores_and_no_two() {
         restart(devnet, id, &wrong);
     }
     (0..REPLICA).for_each(|id| assert_unconfirmed(devnet, REPLICA, idle(id), &latest));
-    for _each_peer_first in 0..4 {
+    for _ in 0..4 {
         assert_unconfirmed(devnet, 2, wrong_on_two, &latest);
     }
     let head = devnet.client(2).try_call("eth_blockNumber", json!([])).unwrap();
@@ -126,8 +120,8 @@ fn one_wrong_peer_fails_no_read_of_a_sound_node_without_sums_and_is_repaired() {
     let chain = without_sums(false, |id| if id == WRONG { &idle[1..] } else { &[] });
     let ask =
         |address| chain.devnet.client(0).try_call("eth_getBalance", json!([address, "latest"]));
-    assert_eq!(eventually("its store has matched the root", || ask(&idle[0]).ok()), "0x0");
     idle.iter().for_each(|address| assert_eq!(ask(address).unwrap(), "0x0"));
+    assert_unconfirmed(&chain.devnet, WRONG, idle[1], &json!("latest"));
     chain.devnet.await_repair(WRONG, "store contradicts its state root");
 }
 
@@ -150,21 +144,17 @@ fn without_sums<'a>(is_unchecked: bool, wrong: impl Fn(u8) -> &'a [Address]) -> 
     // That saves their stores.
     succeeds(&mut devnet.command(&["restart", "--drain=300ms"]));
     for id in 0..5 {
-        devnet.rot(id, wrong(id));
-        let folder = NodeFolder::new(devnet.node_dir(id));
-        let mut config = folder.load_config().unwrap();
-        config.witness_share = 0.0;
+        devnet.invent(id, wrong(id));
         if is_unchecked {
             devnet.pass_unchecked(id);
         }
-        folder.save_config(&config).unwrap();
         devnet.start_node(id);
         devnet.wait_until_serving(id);
     }
     chain
 }
 
-/// No node has sums. The read must fail.
+/// No node had sums at its start. The read must fail.
 fn read_with_a_wrong_majority(is_unchecked: bool) -> Chain {
     let mut chain = without_sums(is_unchecked, |id| if id < 4 { &[WRONG_ALIKE] } else { &[] });
     let devnet = &mut chain.devnet;
@@ -203,6 +193,5 @@ fn wrong_sums_of_a_sound_store_are_made_again() {
     let mut idle = (0x80..=0xff).map(Address::repeat_byte);
     let disputed = idle.find(|it| ask(*it).is_none()).expect("the wrong sums are in use");
     assert_eq!(eventually("it reads that key again", || ask(disputed)), "0x0");
-    eventually("it has new sums", is_ready);
     assert!(idle.all(|it| ask(it).is_some()));
 }

@@ -143,13 +143,18 @@ fn saved_sums_catch_up_once_a_block_that_could_not_be_read_is_back() {
 }
 
 #[test]
-fn condemned_sums_pass_nothing_and_are_built_again_at_a_restart() {
+fn condemned_sums_pass_nothing_but_confirm_reads_and_are_built_again() {
     let chain = Chain::new();
     let node = Node::new(&chain, 12).ready().saved();
     node.state.condemn_sums();
     let truth = chain.lock().bucket(node.bucket_of(&key(0)));
     assert_eq!((node.offer(&key(0), &truth), node.state.bucket_bits()), (Witnessed::Untried, None));
-    wait_until(|| !node.sums_file().exists());
+    let confirmed = node.state.confirm(key(1), Priority::Query)().unwrap();
+    assert_eq!(confirmed, forewarn_state::Confirmation::Agreed(value(&key(1), 2)));
+    wait_until(|| !node.sums_file().exists() && node.state.sums_claim().is_some());
+    node.state.grow_sums();
+    let node = node.ready().saved();
+    node.assert_every_bucket_is_summed();
     node.restart(|_| ()).ready().assert_every_bucket_is_summed();
 }
 
@@ -217,13 +222,30 @@ fn saved_sums_that_are_ahead_of_the_store_wait_for_their_last_block_to_commit() 
         drop(release);
         node.catch_up();
         if is_given_up {
-            wait_until(|| node.state.bucket_bits().is_some() || !node.sums_file().exists());
-            assert_eq!(node.state.bucket_bits(), None, "sums of other blocks are believed");
+            // It scans. Sums of the other blocks would fail this.
+            let node = node.ready();
+            node.assert_every_bucket_is_summed();
             node.restart(|_| ()).ready().assert_every_bucket_is_summed();
         } else {
             node.ready().assert_every_bucket_is_summed();
         }
     }
+}
+
+#[test]
+fn saved_sums_do_not_wait_for_a_block_that_has_left_the_log() {
+    let chain = Chain::new();
+    let (dir, ahead) = (Node::create(&chain), Node::new(&chain, 8));
+    chain.lock().churn();
+    ahead.catch_up();
+    ahead.state.store().checkpoint(&dir.path().join("ahead")).unwrap();
+    let (hash, file) = (B256::from(U256::from(2)), dir.path().join("sums"));
+    save_first_sums(&dir.path().join("ahead"), hash, None, 8 << 8, &[file]).unwrap();
+    let node = Node::open(dir, chain.clone(), 8, |_| ());
+    assert!(!node.state.has_sums());
+    *chain.lock() = Arc::into_inner(Chain::new()).unwrap().into_inner();
+    wait_until(|| node.state.has_sums());
+    node.assert_every_bucket_is_summed();
 }
 
 #[test]

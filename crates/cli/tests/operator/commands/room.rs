@@ -8,8 +8,11 @@ use crate::harness::objects;
 
 #[test]
 fn a_node_closes_the_genesis_state_that_it_drops() {
-    let (mut devnet, mut wallet) = (Devnet::start(5, &["--witness-share", "0"]), Wallet::new(0));
+    let (mut devnet, mut wallet) = (Devnet::start(5, &[]), Wallet::new(0));
     devnet.stop();
+    // Only a node whose sums confirm nothing reads its genesis.
+    devnet.rot_folder(0, "data/store", &[Address::repeat_byte(0x79)]);
+    fs::remove_file(devnet.node_dir(0).join("data/sums")).unwrap();
     ["one", "other"].into_iter().for_each(|it| fs::create_dir(devnet.scratch().join(it)).unwrap());
     for id in 0..5 {
         let folder = NodeFolder::new(devnet.node_dir(id));
