@@ -1,6 +1,6 @@
 //! Ages the nodes' stores by real payments, before anything is timed. docs/ageing.md says what that changes.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 use super::Run;
 use crate::load::Phase;
@@ -9,6 +9,7 @@ use crate::load::Phase;
 /// so a smaller one gets as far in as many times fewer payments.
 const RATE: f64 = 40_000.0;
 const CACHE_BYTES: f64 = (4u64 << 30) as f64;
+const ROUNDS_MAX: usize = 30;
 
 impl Run<'_> {
     pub(super) fn age(&mut self, minutes: u32) -> Result<()> {
@@ -17,17 +18,28 @@ impl Run<'_> {
         let payments = f64::from(minutes) * 60.0 * RATE * cache_bytes / CACHE_BYTES;
         let rate =
             f64::from(if options.fill_cache > 0 { options.fill_cache } else { options.rate });
-        let seconds = (payments / rate).ceil() as u64;
-        println!("  ageing the stores by {payments:.0} payments, which takes {seconds} s");
-        let phase = Phase { name: Phase::FILL, workload: options.workload, rate, seconds };
-        self.load.run(&[phase], |_| ())?;
-
-        let last = self.probe.sample();
+        println!(
+            "  ageing the stores by {payments:.0} payments, which takes {:.0} s",
+            (payments / rate).ceil()
+        );
+        let (mut applied, mut last) = (0.0, self.probe.sample());
+        // Those that a slow cluster refuses are made up for.
+        for _ in 0..ROUNDS_MAX {
+            if applied >= payments {
+                break;
+            }
+            let seconds = ((payments - applied) / rate).ceil() as u64;
+            self.load.run(
+                &[Phase { name: Phase::FILL, workload: options.workload, rate, seconds }],
+                |_| (),
+            )?;
+            last = self.probe.sample();
+            let each = |at| last.moved(&first, at, "forewarn_transactions_applied_total", "");
+            applied = last.answering().map(each).fold(applied, f64::max);
+        }
+        ensure!(applied >= payments, "only {applied} of those were applied; age at a lower rate");
         let each =
             |name| Vec::from_iter(last.answering().map(|at| last.moved(&first, at, name, "")));
-        let applied = each("forewarn_transactions_applied_total").into_iter().fold(0.0, f64::max);
-        let reached = f64::from(minutes) * applied / payments;
-        println!("  {applied} were applied, which is an age of {reached:.0} minutes");
         let written = each("forewarn_store_written_bytes_total");
         // 0.6.0 counts neither.
         if written.iter().any(|bytes| *bytes > 0.0) {
