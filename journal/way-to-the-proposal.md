@@ -44,6 +44,11 @@ Six nodes fill that machine at about 35,000 a second. Each cell has three runs.
 
 The old timers at 36,000 gave 738, 46 and 106, so those rows show little of waits. They do show that small batches of fixed size cost the preparers a tenth or more just when CPU is short. That is why one timer stays, and follows the line.
 
+**The highest rate was not measured with only these changes.** At 32,000 they cost the leader 3-7% and a follower 1-3%, so a leader that is the limit may lose about 5% of the rate at which p99 holds.
+
+On nine machines, one run of 15 s each compared 505a2213, which has much else too, with 0.6.0. At 60,000 the leader took 67 µs in both, and offered 80,000 it carried 75,900 against 69,000. At 20,000 it took 107 µs against 94.
+At 60,000, preparing took 4.4 ms, and the open block and sealing 4.3. The hint took 11.2.
+
 ## Not kept
 
 | Idea | Why |
