@@ -10,7 +10,7 @@ use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use super::clients::Clients;
-use super::corner::{Header, LOCKERS, WALLETS, header_call};
+use super::corner::{ALL_LOCKERS, Header, WALLETS, header_call};
 use super::ports::RETRY;
 use super::record::{Block, Event, Item, Read};
 
@@ -101,7 +101,7 @@ async fn fetch(clients: &Clients, nodes: &[usize], numbers: &[u64]) {
 
 pub(super) async fn whole_state(clients: &Clients, node: usize, block: u64) -> Read {
     let wallets = (0..WALLETS).flat_map(|at| [Item::Balance(at), Item::Nonce(at)]);
-    let items = wallets.chain((0..LOCKERS).map(Item::Locker)).collect::<Vec<_>>();
+    let items = wallets.chain((0..ALL_LOCKERS).map(Item::Locker)).collect::<Vec<_>>();
     let read = async |items: &[Item]| loop {
         match clients.corner.read(&clients.ports, node, json!(U64::from(block)), items).await {
             Some(read) => break read,

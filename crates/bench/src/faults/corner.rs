@@ -23,8 +23,14 @@ pub(super) const CLIENTS: usize = 256;
 pub(super) const HURRIED: Range<usize> = 2 * CLIENTS..2 * CLIENTS + 16;
 /// The wallet of one more, whom changes of rules bar from sending for a while.
 pub(super) const OUTSIDER: usize = HURRIED.end;
-pub(super) const WALLETS: usize = OUTSIDER + 1;
+/// The wallets of those who have a node estimate each payment.
+pub(super) const FRUGAL: Range<usize> = OUTSIDER + 1..OUTSIDER + 9;
+pub(super) const WALLETS: usize = FRUGAL.end;
+/// Those that every client uses. After them, each frugal one has some of its own.
 pub(super) const LOCKERS: u64 = 2_048;
+pub(super) const OWN_LOCKERS: u64 = 4;
+pub(super) const ALL_LOCKERS: u64 = LOCKERS + OWN_LOCKERS * (FRUGAL.end - FRUGAL.start) as u64;
+pub(super) const FILL: &str = "eth_fillTransaction";
 pub(super) const SEND_SYNC: &str = "eth_sendRawTransactionSync";
 
 /// Deploys the contract of [`Action::Sweep`], whose call data is two words, `from` and `to`.
@@ -143,6 +149,7 @@ impl Corner {
         value: u128,
         action: Action,
         deadline_ms: Option<u64>,
+        estimate: Option<u64>,
     ) -> Bytes {
         let (to, input) = match action {
             Action::Pay { to } => (self.opening.wallets[to].0, Vec::new()),
@@ -153,7 +160,7 @@ impl Corner {
             (nonce, deadline_ms),
             to.into(),
             value,
-            action.gas_limit(deadline_ms),
+            estimate.unwrap_or(action.gas_limit(deadline_ms)),
             input,
         )
     }

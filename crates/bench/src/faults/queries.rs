@@ -40,7 +40,7 @@ pub(super) async fn trace(all: &Clients, node: usize, id: TransactionId, hash: B
     }
 }
 
-fn returned(output: &Value) -> Vec<u128> {
+pub(super) fn returned(output: &Value) -> Vec<u128> {
     words(&Bytes::deserialize(output).unwrap_or_default())
 }
 
@@ -101,7 +101,7 @@ async fn call(all: &Clients, node: usize, random: &mut SmallRng) -> Option<Event
     let asked = block.map_or(Asked::Head, Asked::Block);
     let (span, block, result) = ask_at(all, node, block, asked, call).await?;
     let returned = returned(if is_traced { &result["output"] } else { &result });
-    Some(Event::Called(Called { span, block, from, to, returned }))
+    Some(Event::Called(Called { span, block, pending: false, from, to, returned }))
 }
 
 async fn batch(all: &Clients, node: usize, random: &mut SmallRng) -> Option<Event> {

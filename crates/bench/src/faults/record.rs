@@ -30,6 +30,7 @@ pub(super) enum Event {
     Feed(Feed),
     Logs(Logs),
     Called(Called),
+    Estimated(Estimated),
     Traced(Traced),
     Batch(Batch),
     Walk(Walk),
@@ -151,6 +152,14 @@ pub(super) struct Signed {
     pub value: u128,
     pub action: Action,
     pub deadline_ms: Option<u64>,
+    /// Its gas limit, if that is a node's estimate, and no other payment can change what it needs.
+    pub estimate: Option<u64>,
+}
+
+impl Signed {
+    pub fn gas_limit(&self) -> u64 {
+        self.estimate.unwrap_or(self.action.gas_limit(self.deadline_ms))
+    }
 }
 
 /// An answered `forewarn_transactionStatus`.
@@ -445,9 +454,25 @@ pub(super) struct Logs {
 pub(super) struct Called {
     pub span: Span,
     pub block: u64,
+    /// That block was asked for as `pending`.
+    #[serde(default)]
+    pub pending: bool,
     pub from: u64,
     pub to: u64,
     pub returned: Vec<u128>,
+}
+
+/// The terms for a sweep of some value between two lockers, from `eth_fillTransaction`, or from one batch of
+/// `eth_estimateGas` and `eth_getTransactionCount`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Estimated {
+    pub span: Span,
+    pub is_fill: bool,
+    pub wallet: usize,
+    pub from: u64,
+    pub to: u64,
+    pub nonce: u64,
+    pub gas: u64,
 }
 
 /// What a transaction returned, by `debug_traceTransaction`.

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::clients::{Clients, locker};
-use super::corner::WALLETS;
+use super::corner::OUTSIDER;
 use super::record::{Asked, Event, Page, Span, Walk, Wanted, Way};
 use super::sockets::Subscription;
 
@@ -37,7 +37,7 @@ pub(super) async fn keep_walking(all: Arc<Clients>, turn: usize, mut random: Sma
             1 => Wanted::Logs(vec![locker(&mut random)]),
             2 => Wanted::Transfers { account: opening.lockers, is_inward: None },
             _ => {
-                let (account, _) = opening.wallets[random.random_range(0..WALLETS)];
+                let (account, _) = opening.wallets[random.random_range(0..OUTSIDER + 1)];
                 Wanted::Transfers { account, is_inward }
             }
         };

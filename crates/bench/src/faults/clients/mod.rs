@@ -1,6 +1,7 @@
 //! Awkward clients. They judge nothing: they send, and put what happens in the record.
 
 mod aimed;
+mod frugal;
 mod hurried;
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,7 +20,7 @@ use serde_json::json;
 use tokio::time::{Instant, sleep, sleep_until};
 
 pub(super) use self::aimed::Aim;
-use super::corner::{CLIENTS, Corner, HURRIED, LOCKERS, OUTSIDER, SEND_SYNC};
+use super::corner::{CLIENTS, Corner, FRUGAL, HURRIED, LOCKERS, OUTSIDER, SEND_SYNC};
 use super::guests::{self, Guest};
 use super::ports::{Ports, RETRY};
 use super::record::{
@@ -101,12 +102,24 @@ impl Clients {
         for turn in 0..self.guests.len() {
             tasks.spawn(guests::keep_knocking(self.clone(), turn, SmallRng::from_rng(&mut seeds)));
         }
+        for wallet in FRUGAL.filter(|_| aim.is_none()) {
+            tasks.spawn(self.payer(wallet, &mut seeds).pay_by_estimates());
+        }
         tasks.join_all().await;
     }
 
     fn payer(self: &Arc<Self>, wallet: usize, seeds: &mut SmallRng) -> Payer {
         let (all, random) = (self.clone(), SmallRng::from_rng(seeds));
-        Payer { all, random, wallet, nonce: 0, signed: 0, kept: Vec::new(), deadline_ms: None }
+        Payer {
+            all,
+            random,
+            wallet,
+            nonce: 0,
+            signed: 0,
+            kept: Vec::new(),
+            deadline_ms: None,
+            estimate: None,
+        }
     }
 
     async fn keep_reading(self: Arc<Self>, mut random: SmallRng) {
@@ -209,6 +222,7 @@ struct Payer {
     kept: Vec<Transaction>,
     /// For what it signs next.
     deadline_ms: Option<u64>,
+    estimate: Option<u64>,
 }
 
 impl Payer {
@@ -370,7 +384,8 @@ impl Payer {
     }
 
     fn sign(&mut self, wallet: usize, nonce: u64, value: u128, action: Action) -> Transaction {
-        let raw = self.all.corner.sign(wallet, nonce, value, action, self.deadline_ms);
+        let raw =
+            self.all.corner.sign(wallet, nonce, value, action, self.deadline_ms, self.estimate);
         let hash = keccak256(&raw);
         let mut signed = self.all.signed.lock().expect("no panics");
         let next = signed.len() as TransactionId;
@@ -385,6 +400,7 @@ impl Payer {
             value,
             action,
             deadline_ms: self.deadline_ms,
+            estimate: self.estimate,
         }));
         Transaction { id, hash, nonce, raw }
     }

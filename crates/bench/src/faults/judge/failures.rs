@@ -8,6 +8,7 @@ use std::ops::Range;
 use foldhash::HashMap;
 
 use super::answers::FOR_LOAD;
+use super::estimates::is_fill_put_off;
 use super::history::History;
 use super::{Promise, SECOND, Verdict, is_refusal};
 use crate::faults::ports::PATIENCE;
@@ -47,6 +48,7 @@ pub(super) fn all(history: &History, events: &[Event], verdict: &mut Verdict) {
                 let is_in_time = span.end - span.start < WORK_MAX;
                 let denies = matches!(lack, Lack::Null)
                     || code.is_some_and(|it| FINAL.contains(&it) && (is_in_time || it != FINAL[0]));
+                let denies = denies && !is_fill_put_off(failed);
                 let receipted = history.receipted.before(span.start);
                 let exists = !matches!(asked, Asked::Block(block) if *block > receipted);
                 verdict.check(Promise::NoFalseNone, !(denies && exists), || {

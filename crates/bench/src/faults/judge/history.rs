@@ -201,6 +201,17 @@ impl<'a> History<'a> {
         };
         let fee = u128::from(receipt.gas).saturating_mul(gas_price);
         edit(Item::Nonce(wallet), &|_| u128::from(signed.nonce) + 1);
+        if signed.estimate.is_some() {
+            verdict.check(Promise::EstimatesAreEnough, receipt.succeeded, || {
+                format!("{signed:?} was short of gas: {receipt:?}")
+            });
+            // It pays only its fee, so that the verdict names no other promise for that.
+            if !receipt.succeeded {
+                edit(Item::Balance(wallet), &|it| it.saturating_sub(fee));
+                self.fees.push((block, fee));
+                return Ok(());
+            }
+        }
         edit(Item::Balance(wallet), &|it| it.saturating_sub(value).saturating_sub(fee));
         let logged = match action {
             Action::Pay { to } => {
@@ -244,7 +255,7 @@ impl<'a> History<'a> {
             to,
             value,
         });
-        let plausible = (21_000..=action.gas_limit(signed.deadline_ms)).contains(&receipt.gas);
+        let plausible = (21_000..=signed.gas_limit()).contains(&receipt.gas);
         let right = receipt.succeeded && receipt.logged == logged && plausible;
         verdict.check(Promise::AdvisoryHints, right, || {
             format!("{signed:?} must succeed and log {logged:?} in this order, but got {receipt:?}")
@@ -254,8 +265,7 @@ impl<'a> History<'a> {
 
     /// What the sender must have for the transaction to be valid.
     pub fn cost(&self, signed: &Signed) -> u128 {
-        let fee_max = u128::from(signed.action.gas_limit(signed.deadline_ms))
-            .saturating_mul(self.opening.gas_price);
+        let fee_max = u128::from(signed.gas_limit()).saturating_mul(self.opening.gas_price);
         signed.value.saturating_add(fee_max)
     }
 

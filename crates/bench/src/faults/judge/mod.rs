@@ -5,6 +5,7 @@
 //! receipts is taken on trust. Everything else is worked out here, and compared.
 
 mod answers;
+mod estimates;
 mod failures;
 mod feeds;
 mod finals;
@@ -58,6 +59,7 @@ pub(super) enum Promise {
     FiltersMissNothing,
     LogsAreExact,
     CallsSeeTheirBlock,
+    EstimatesAreEnough,
     BatchReadsOneBlock,
     StatementsAreExact,
     CursorsResume,
@@ -131,6 +133,7 @@ pub(super) fn judge(events: &[Event]) -> Result<Verdict> {
             Event::Feed(feed) => feeds::feed(&history, feed, &mut verdict),
             Event::Logs(logs) => queries::logs(&history, logs, &mut verdict),
             Event::Called(called) => queries::call(&history, called, &mut verdict),
+            Event::Estimated(estimated) => estimates::estimate(&history, estimated, &mut verdict),
             Event::Traced(traced) => queries::trace(&history, traced, &mut verdict),
             Event::Batch(batch) => queries::batch(&history, batch, &mut verdict),
             Event::Walk(walk) => walks::walk(&history, walk, &mut verdict),

@@ -28,6 +28,9 @@ fn covers_receipts(history: &History, span: Span, block: u64, verdict: &mut Verd
 
 pub(super) fn call(history: &History, called: &Called, verdict: &mut Verdict) {
     let Called { block, from, to, .. } = *called;
+    if called.pending {
+        covers_receipts(history, called.span, block, verdict);
+    }
     if block >= history.opening.block {
         let [moved, held] = [from, to].map(|locker| history.value(Item::Locker(locker), block));
         let right = [moved, if from == to { moved } else { held.saturating_add(moved) }];

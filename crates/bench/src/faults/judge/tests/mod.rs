@@ -1,5 +1,6 @@
 //! An honest record passes, and each way of doctoring it breaks the promise that it should.
 
+mod estimates;
 mod failures;
 mod orders;
 mod walks;
@@ -37,6 +38,7 @@ fn signed(id: u64, wallet: usize, nonce: u64, value: u128, action: Action) -> Ev
         value,
         action,
         deadline_ms: None,
+        estimate: None,
     })
 }
 
@@ -115,7 +117,14 @@ fn logs(first: u64, last: u64, lockers: &[u64], shown: &[Log]) -> Event {
 }
 
 fn called(block: u64, from: u64, to: u64, returned: [u128; 2]) -> Event {
-    Event::Called(Called { span: span(1, 100), block, from, to, returned: returned.into() })
+    Event::Called(Called {
+        span: span(1, 100),
+        block,
+        pending: false,
+        from,
+        to,
+        returned: returned.into(),
+    })
 }
 
 fn batch(numbers: &[u64], nonce: u128, locker: u128) -> Event {
@@ -165,6 +174,7 @@ fn honest() -> Vec<Event> {
         Event::Status(Status { id: 1, span: span(1, 100), fate: Fate::Applied }),
         walks::walk(Way::Descending, 40, &[&[3], &[2]]),
         walks::walk(Way::Following, 40, &[&[2, 3]]),
+        Event::Estimated(estimates::estimated(36, 2, estimates::FROM_FULL)),
     ]
 }
 
