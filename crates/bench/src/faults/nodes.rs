@@ -49,6 +49,8 @@ pub(super) struct Node {
     cluster_dir: PathBuf,
     dir: PathBuf,
     process: Option<Child>,
+    /// When that got SIGKILL.
+    killed_at: Option<u64>,
     log: Log,
     /// Whether its files may hold damage that it has had no cause to find, and whether its old copy may.
     pub flipped: bool,
@@ -111,6 +113,7 @@ pub(super) async fn create(
             cluster_dir: dir.into(),
             dir: PathBuf::new(),
             process: None,
+            killed_at: None,
             log: Log::default(),
             flipped: false,
             has_flipped_copy: false,
@@ -265,10 +268,19 @@ impl Node {
         self.signal(libc::SIGSTOP);
     }
 
+    /// So that several die together. [`Self::kill`] must follow.
+    pub fn begin_kill(&mut self) {
+        if self.is_running() {
+            self.killed_at.get_or_insert(self.recorder.now());
+            self.signal(libc::SIGKILL);
+        }
+    }
+
     pub fn kill(&mut self) {
-        if let Some(mut process) = self.process.take() {
-            let _ = process.kill();
+        self.begin_kill();
+        if let Some((mut process, at)) = self.process.take().zip(self.killed_at.take()) {
             let _ = process.wait();
+            self.recorder.put(Event::Killed { during: at..self.recorder.now(), node: self.seat });
         }
     }
 

@@ -53,6 +53,11 @@ pub(super) enum Event {
         node: usize,
         held_ms: u64,
     },
+    /// A node got SIGKILL at the start of that time, and its process had ended by the end.
+    Killed {
+        during: Range<u64>,
+        node: usize,
+    },
     /// Every node serves again.
     Whole {
         at: u64,

@@ -324,7 +324,7 @@ impl Injector {
         let others =
             Vec::from_iter(self.ports.seated().into_iter().filter(|at| !victims.contains(at)));
         if matches!(kind, Kind::Kill | Kind::RollBack | Kind::Empty) {
-            victims.iter().for_each(|&at| self.nodes[at].signal(libc::SIGKILL));
+            victims.iter().for_each(|&at| self.nodes[at].begin_kill());
         }
         for &at in victims {
             let (node, mut cuts) = (&mut self.nodes[at], Vec::new());
@@ -372,7 +372,7 @@ impl Injector {
     }
 
     fn black_out(&mut self, losers: &[usize], held: Duration) -> Result<()> {
-        self.nodes.iter().for_each(|node| node.signal(libc::SIGKILL));
+        self.nodes.iter_mut().for_each(Node::begin_kill);
         self.nodes.iter_mut().for_each(Node::kill);
         for health in self.health.iter_mut().filter(|it| !matches!(it, Health::Vacant)) {
             let until = Instant::now() + held.mul_f64(self.random.random());

@@ -45,8 +45,10 @@ pub(super) fn feed(history: &History, feed: &Feed, verdict: &mut Verdict) {
             let missed = due.peek().filter(|(block, _)| *block <= history.served_before(span));
             // A node that is paused can neither deliver nor close.
             let may_be_paused = history.troubles.is_unwatched || history.troubles.was_paused(span);
+            // Nor can one that was killed, and a busy machine may take seconds to close its sockets.
+            let is_excused = may_be_paused || history.troubles.was_dying(span.node, at);
             let how = || what(&span, format!("nothing came, though its node had {missed:?}"));
-            verdict.check(promise, missed.is_none() || may_be_paused, how);
+            verdict.check(promise, missed.is_none() || is_excused, how);
         }
         End::NotFound(span) => {
             let has_cause = history.troubles.may_have_failed(opened.start..span.end)

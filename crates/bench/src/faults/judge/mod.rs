@@ -169,6 +169,7 @@ pub(super) fn judge(events: &[Event]) -> Result<Verdict> {
             | Event::Shaken { .. }
             | Event::Unwatched => {}
             Event::Paused { .. }
+            | Event::Killed { .. }
             | Event::Declined { .. }
             | Event::Ruled { .. }
             | Event::Dismissed { .. } => {}

@@ -22,6 +22,8 @@ pub(super) struct Troubles {
     restarts: HashMap<usize, Vec<Range<u64>>>,
     /// When each node was stopped, with a second to read what came meanwhile.
     pauses: Vec<(usize, Range<u64>)>,
+    /// When each node had been killed, and its process had yet to end.
+    deaths: Vec<(usize, Range<u64>)>,
     /// The record cannot show failures.
     pub is_unwatched: bool,
 }
@@ -46,6 +48,7 @@ impl Troubles {
                 Event::Paused { at, node, held_ms } => {
                     all.pauses.push((*node, *at..at + 1_000 * held_ms + SECOND))
                 }
+                Event::Killed { during, node } => all.deaths.push((*node, during.clone())),
                 Event::Whole { at } => lasting.drain(..).for_each(|began| all.fail(began..*at)),
                 Event::Shaken { after, by } => all.fail(*after..*by),
                 Event::CaughtUp { after, by, node } => {
@@ -79,6 +82,10 @@ impl Troubles {
         self.pauses
             .iter()
             .any(|(paused, at)| *paused == span.node && overlap(at, &(span.start..span.end)))
+    }
+
+    pub fn was_dying(&self, node: usize, at: u64) -> bool {
+        self.deaths.iter().any(|(killed, during)| *killed == node && during.contains(&at))
     }
 
     /// Whether a call may have lain unread at a node that stopped before `by`.

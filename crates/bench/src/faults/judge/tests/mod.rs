@@ -453,6 +453,13 @@ fn a_subscription_does_not_fall_silent_and_a_filter_is_not_lost_for_nothing() {
     for other in [None, pause(1), fault("partition", 0)] {
         assert_eq!(ended(false, silent, other), [SubscriptionsSkipNothing]);
     }
+    let killed = |node, during| Some(Event::Killed { during, node });
+    assert_eq!(ended(false, silent, killed(0, 50..12_000_000)), []);
+    for other in
+        [killed(1, 50..12_000_000), killed(0, 50..10_000_000), killed(0, 11_000_001..12_000_000)]
+    {
+        assert_eq!(ended(false, silent, other), [SubscriptionsSkipNothing]);
+    }
     let lost = End::NotFound(span(0, 100));
     assert_eq!(ended(true, lost, fault("kill", 1)), []);
     assert_eq!(
