@@ -28,3 +28,5 @@ sender's ether, or in which a frame halts, still gets the search.
 Two differences from geth were in the same lines. `eth_createAccessList` had 2^24 gas and not `call_gas_max`, and an estimate took an empty `authorizationList`.
 
 **Tests.** `crates/evm/tests/execution/estimates.rs`, which also compares the gauge's limits with true runs of 400 random trees of calls. `only_an_estimate_for_the_next_block_allows_for_later_ones` and `a_fill_is_estimated_with_the_nonce_that_it_gives`.
+A model that did not write them ran the first on the code before the fix. All eight that the old code can express failed on their own assertion; a ninth only counts runs.
+It sent the other two's requests to 0.6.0, which gave 23,542 gas where over 26,000 are needed, and refused the fill with the right nonce.

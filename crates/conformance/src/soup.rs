@@ -1,9 +1,13 @@
 //! Code that no compiler would write, for quick machines: any instruction, jumps to anywhere, stacks
 //! that are nearly empty or nearly full, and gas that ends at any step.
 
+use std::time::{Duration, Instant};
+
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, Bytes, U256};
-use forewarn_types::{BlockEnv, BlockSpec, Fork};
+use alloy_rpc_types_eth::TransactionRequest;
+use forewarn_evm::{CallError, Machine, Sandbox};
+use forewarn_types::{BlockEnv, BlockSpec, ChainSpec, Fork};
 use revm::bytecode::opcode::*;
 
 use crate::random::Dice;
@@ -11,6 +15,7 @@ use crate::rig::{Rig, Sent, State};
 
 const CONTRACTS: [Address; 2] = [Address::repeat_byte(0xa0), Address::repeat_byte(0xa1)];
 const SENDER: Address = Address::repeat_byte(0x51);
+const ENV: BlockEnv = BlockEnv { number: 9, timestamp: 1_000, rules: None };
 const BLOCKS: usize = 8;
 const GAS_LIMIT: u64 = 300_000;
 /// The words of the stack that the last block logs, with the gas that is left and all of memory.
@@ -177,8 +182,7 @@ fn contract(dice: &mut Dice) -> Bytes {
     writer.code.into()
 }
 
-/// Panics if a quick machine is wrong. Returns how many calls it made, and how many succeeded.
-pub fn try_soup(dice: &mut Dice) -> (u64, u64) {
+fn chain(dice: &mut Dice) -> (ChainSpec, State) {
     let fork = dice.pick(&[Fork::Osaka, Fork::Osaka, Fork::Prague, Fork::Cancun]);
     let spec = BlockSpec {
         chain_id: 5,
@@ -188,9 +192,15 @@ pub fn try_soup(dice: &mut Dice) -> (u64, u64) {
         coinbase: Address::ZERO,
     }
     .into_chain();
-    let (mut rig, mut state) = (Rig::new(&spec), State::default());
+    let mut state = State::default();
     CONTRACTS.into_iter().for_each(|address| state.install(address, contract(dice)));
-    let (env, mut counts) = (BlockEnv { number: 9, timestamp: 1_000, rules: None }, (0, 0));
+    (spec, state)
+}
+
+/// Panics if a quick machine is wrong. Returns how many calls it made, and how many succeeded.
+pub fn try_soup(dice: &mut Dice) -> (u64, u64) {
+    let (spec, state) = chain(dice);
+    let (mut rig, mut counts) = (Rig::new(&spec), (0, 0));
     for _ in 0..8 {
         let input: Bytes = (0..4).flat_map(|_| dice.word().to_be_bytes::<32>()).collect();
         let to = dice.pick(&CONTRACTS).into();
@@ -200,12 +210,42 @@ pub fn try_soup(dice: &mut Dice) -> (u64, u64) {
             if let Some(at) = (!hinted.is_empty()).then(|| dice.below(hinted.len())) {
                 hinted[at] ^= dice.pick(&[0, 0, 0, 1, 2, 0x80]);
             }
-            rig.truth(&state, &env, &call(to, &input, gas_limit))
+            rig.truth(&state, &ENV, &call(to, &input, gas_limit))
         };
         let used = run(GAS_LIMIT, dice).expect("it is valid").outcome.gas_used;
         for gas_limit in [used, used - 1, used - dice.below(9000) as u64] {
             let success = run(gas_limit, dice).is_ok_and(|executed| executed.outcome.success);
             counts = (counts.0 + 1, counts.1 + u64::from(success));
+        }
+    }
+    counts
+}
+
+/// Panics if an estimate on a quick machine differs from plain revm's. Returns how many it compared, and how many
+/// gave a limit.
+pub fn try_estimates(dice: &mut Dice) -> (u64, u64) {
+    let (spec, state) = chain(dice);
+    let (mut machine, mut counts) = (Machine::eager(&spec), (0, 0));
+    for _ in 0..4 {
+        let input: Bytes = (0..4).flat_map(|_| dice.word().to_be_bytes::<32>()).collect();
+        let request = TransactionRequest::default()
+            .from(SENDER)
+            .to(dice.pick(&CONTRACTS))
+            .input(input.into());
+        let estimate = |machine: Option<&mut Machine>| {
+            let (end, room) = (Instant::now() + Duration::from_secs(600), &mut |_| true);
+            let view = &mut &state;
+            let mut sandbox = Sandbox::new(&spec, ENV, ENV.number - 1, view, GAS_LIMIT, end, room);
+            if let Some(machine) = machine {
+                sandbox.keep_brief(machine);
+            }
+            sandbox.estimate_gas(request.clone(), Some(&|_| None))
+        };
+        let (quick, plain) = (estimate(Some(&mut machine)), estimate(None));
+        // It leaves a slow precompile to a sandbox that is not brief.
+        if quick != Err(CallError::TimedOut) {
+            assert_eq!(quick, plain, "an estimate differs from revm");
+            counts = (counts.0 + 1, counts.1 + u64::from(plain.is_ok()));
         }
     }
     counts

@@ -1,7 +1,7 @@
 //! Quick machines against revm. The rig also compares them on every transaction of the other tests.
 
 use forewarn_conformance::random::Dice;
-use forewarn_conformance::soup::try_soup;
+use forewarn_conformance::soup::{try_estimates, try_soup};
 
 const SEEDS: u64 = 3000;
 
@@ -10,6 +10,14 @@ fn a_quick_machine_agrees_with_revm_on_any_code() {
     let (calls, successes) = crate::try_seeds(SEEDS, |seed| try_soup(&mut Dice::new(seed, &[])));
     eprintln!("{successes} of {calls} calls succeeded");
     assert!(successes * 8 > calls, "too few came to the end to show anything");
+}
+
+#[test]
+fn an_estimate_on_a_quick_machine_is_that_of_revm_on_any_code() {
+    let (compared, limits) =
+        crate::try_seeds(SEEDS, |seed| try_estimates(&mut Dice::new(seed, &[])));
+    eprintln!("{limits} of {compared} estimates gave a limit");
+    assert!(limits * 8 > compared.max(SEEDS), "too few came to the end to show anything");
 }
 
 #[cfg(feature = "planted-bugs")]
