@@ -176,6 +176,25 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [leads-about-archives](leads-about-archives.md) | What became of each lead about archives and backups |
 | [cost-of-0.6.0](cost-of-0.6.0.md) | What the fixes of 0.6.0 cost |
 
+## 0.7.0
+
+| Entry | Decision |
+|---|---|
+| [leader-split](leader-split.md) | Admission and the executor exchange batches; what is left before admission has a thread |
+| [way-to-the-proposal](way-to-the-proposal.md) | Timers that follow the leader's line: each one's wait and CPU, and why a hint still takes 8 ms |
+| [slices](slices.md) | The executor runs only what can have changed since the worker |
+| [follower-passes](follower-passes.md) | A follower's passes over a block, its checks' hashes and the heir's cache, and why a quarter was missed |
+| [warmed-calls](warmed-calls.md) | Calls and estimates get their keys from the warmer, which is the one finder of keys |
+| [door](door.md) | Refusing before a sender is known, without undoing the leader's rule; timing the API's queue |
+| [growing-sums](growing-sums.md) | Finer sums are built beside the old ones, and members take turns by claims that lapse |
+| [compulsory-sums](compulsory-sums.md) | A node serves only with sums, and asks no peer for a value |
+| [every-block-is-checked](every-block-is-checked.md) | `audit_share`, the second audit and `history_blocks` are deleted |
+| [end-of-version-5](end-of-version-5.md) | An old cluster rises to 6 by one entry, and serves nobody before |
+| [fault-model](fault-model.md) | Which known issues are limits, and why |
+| [benchmark-budget](benchmark-budget.md) | A wait divided by one clock; libraries' calls; senders that try again |
+| [ageing-benchmark](ageing-benchmark.md) | Ageing a store in minutes, and where the cache's alarm is set |
+| [replaced-tests-of-0.7.0](replaced-tests-of-0.7.0) | Each replaced test and script, with its replacement |
+
 ## Bugs
 
 One file for each bug that was found in 0.3.0 or since. The classes: **L**, the ledger or its backup is lost or corrupted; **W**, a client is told something false;
