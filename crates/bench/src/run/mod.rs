@@ -96,11 +96,10 @@ impl<'a> Run<'a> {
             endpoints.remove(rejoin.place);
         }
         let is_leader = |endpoint: &Endpoint| Client::new(endpoint).role() == Some(Role::Leader);
-        if endpoints.len() > 1 {
-            endpoints.retain(|endpoint| !is_leader(endpoint));
-        }
+        let endpoints = paid(endpoints, options.balanced, is_leader);
+        let follower = endpoints.iter().find(|it| !is_leader(it)).unwrap_or(&endpoints[0]);
         let read = match options.reads_at {
-            Target::Follower => vec![endpoints[0].clone()],
+            Target::Follower => vec![follower.clone()],
             Target::Leader => nodes.iter().filter(|it| is_leader(it)).cloned().collect(),
             Target::All => nodes.clone(),
         };
@@ -540,6 +539,15 @@ impl<'a> Run<'a> {
     }
 }
 
+/// The nodes that get the payments. A balancer passes over whichever leads at the time, so it is given
+/// them all: the first leader then gets clients once the lead has moved.
+fn paid<T>(mut nodes: Vec<T>, is_balanced: bool, is_leader: impl Fn(&T) -> bool) -> Vec<T> {
+    if nodes.len() > 1 && !is_balanced {
+        nodes.retain(|node| !is_leader(node));
+    }
+    nodes
+}
+
 /// Kills some followers, or the leader, or its site.
 fn kill(cluster: &mut Cluster, options: &Options) -> Result<()> {
     let leader = cluster.leader()?;
@@ -551,4 +559,10 @@ fn kill(cluster: &mut Cluster, options: &Options) -> Result<()> {
     let places = (0..cluster.nodes.len()).rev().filter(is_victim);
     places.take(options.kill_followers.unwrap_or(usize::MAX)).for_each(|place| cluster.kill(place));
     Ok(())
+}
+
+#[test]
+fn only_a_balancer_is_given_the_first_leader() {
+    let given = [false, true].map(|is_balanced| paid(vec![0, 1, 2], is_balanced, |&it| it == 1));
+    assert_eq!(given, [vec![0, 2], vec![0, 1, 2]]);
 }
