@@ -9,7 +9,7 @@ It found no wrong answer, and could show no loss.
 
 | Harm | Trigger | Seen |
 |---|---|---|
-| A payment that was made looks failed | A node that is behind with its calls refused `eth_chainId`, `eth_blockNumber` and the receipt, which libraries send along with a payment | 24 of 24 such calls after 8 payments, under 9,000 connections of look-ups. The calls were made by hand, in place of a library. It came with the API's backlog rule, and was in no release |
+| A payment that was made looks failed | A node that is behind with its calls refused `eth_chainId`, `eth_blockNumber` and the receipt, which libraries send along with a payment | 24 of 24 such calls after 8 payments, under 9,000 connections of look-ups. The calls were made by hand, in place of a library. It came with the API's backlog rule, and was still open when this test ended |
 | A false alarm of the fault run | Five nodes got SIGKILL, and were started again only 15 s later. Their sockets stayed open meanwhile, and the judge excused silence only in a pause | 3 of 113,025 checks of subscriptions. That the processes were slow to end is inferred from the record and their logs |
 
 ## Not explained
@@ -32,6 +32,7 @@ It found no wrong answer, and could show no loss.
 | Operating in mid-upgrade | Backups and `add-node` by either release. Restores by either, from a backup or an archive, run by the other and then finalized | 15 restores. Each served at version 6 |
 | The split leader and the applier | `bench --faults 50 --replicas 1`, on nine members | 70 faults and 204,166 transactions. Every promise held, but for the false alarm |
 | The same | The outside recorder, with two archives | 173,125 checks and no violation. It noted five late answers |
+| Compulsory sums, which came after the runs above | Three of them again, shorter | Wrong stores: 4 cases, 384 answers. With a 0.6.0 member and no hints: 28,021 transactions and 6,816 calls. The upgrade: 79,116 receipts and 24,940 calls. Nothing was wrong |
 
 ## Not tried
 
@@ -40,4 +41,4 @@ It found no wrong answer, and could show no loss.
 - The memory and the fairness of calls beside heavy ones.
 - `bench --faults` with two releases: it was stopped after 30 faults to free the cores, and not judged.
 - The older reproductions that are kept outside the project.
-- Compulsory sums, which came after every run above.
+- With compulsory sums: anything but the repeats above, such as replicas or a rejoin of a large state.
