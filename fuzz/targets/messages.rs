@@ -22,7 +22,7 @@ fn apply_orders(bytes: &Bytes) {
     let mut state = forewarn_cluster::ClusterState::default();
     for (index, order) in (1..).zip(Vec::from_bytes(bytes).unwrap_or_default()) {
         let _ = state.apply(index, &order);
-        state.disabled_paths().unchecked(index);
+        state.disabled_paths().end_of_sweep();
     }
     assert_eq!(Wire::from_bytes(&state.to_bytes()), Ok(state));
 }
