@@ -126,15 +126,16 @@ impl Request<'_> {
             Box::pin(sleep(wait)).await;
             self.deadline += wait;
         }
-        // An operator must be able to see what is wrong.
-        let is_status = matches!(calls, [it] if it.known.is_some_and(|it| it.name == STATUS));
-        let is_shed = || !is_status && backlog.sheds(Shed::Lookups, pace.is_light());
+        // An operator must be able to see what is wrong, and a payment that was made must not seem to have failed.
+        let is_spared = matches!(calls, [it] if it.known.is_some_and(|it| it.name == STATUS))
+            || calls.iter().any(|it| it.known.is_some_and(|it| it.class == Class::Confirmation));
+        let is_shed = || !is_spared && backlog.sheds(Shed::Lookups, pace.is_light());
         let mut has_turn = !is_shed() || {
             Box::pin(sleep(LOOKUP_PAUSE)).await;
             !is_shed()
         };
         if has_turn && let Some(turn) = self.api.read_queue.join(reads.min(INLINE_READS_MAX)) {
-            has_turn = turn.await.is_ok() || is_status;
+            has_turn = turn.await.is_ok() || is_spared;
         }
         if !has_turn {
             backlog.lookups_refused.increment(reads as u64);

@@ -35,18 +35,35 @@ async fn it_refuses_lookups_and_payments_that_no_gateway_has_seen_until_it_has_c
     };
     let read = async |_| {
         while !is_read_refused.get() {
-            if let Err(error) = node.try_ask("eth_chainId", json!([])).await {
+            if let Err(error) = node.try_ask("eth_gasPrice", json!([])).await {
                 assert_error(&error, -32005, "server busy");
                 is_read_refused.set(true);
             }
         }
     };
-    let all = async { tokio::join!(join_all((0..200).map(flood)), join_all((0..8).map(read))) };
+    // A library would report a payment that was made as failed.
+    let confirm = async |(method, params): (&str, Value)| {
+        while refused.get() == 0 || !is_read_refused.get() {
+            node.ask(method, params.clone()).await;
+        }
+    };
+    let confirmations = [
+        ("eth_chainId", json!([])),
+        ("eth_blockNumber", json!([])),
+        ("eth_getBlockByNumber", json!(["0x0", false])),
+    ];
+    let all = async {
+        tokio::join!(
+            join_all((0..200).map(flood)),
+            join_all((0..8).map(read)),
+            join_all(confirmations.map(confirm))
+        )
+    };
     timeout(PATIENT, all).await.unwrap();
     assert_eq!(cluster.script().submissions, taken.get());
     assert!(cluster.script().is_overrun);
 
     cluster.script().verdict = None;
     eventually(async || node.try_ask("eth_sendRawTransaction", raw.clone()).await.is_ok()).await;
-    node.ask("eth_chainId", json!([])).await;
+    node.ask("eth_gasPrice", json!([])).await;
 }
