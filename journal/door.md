@@ -42,3 +42,28 @@ Late hints hold new calls back only while the leader is wary. With no queue ther
 **Wrong guess.** Payments were first refused once the wait had stopped falling. A burst of 0.6 s of work has two equal humps, its requests and then its receipts, so a model of one thread refused 840 payments after it. The wait must now have grown by half, or have lasted a second.
 
 A follower that refuses for this takes one of the two places that starved followers have for failing `/health`, and does not use it while more nodes are strained than that. It needs no new message.
+
+## What it gains, and what is missed
+
+Nine nodes and the senders shared 32 cores, with `checkout` on 1 GB, builds without LTO, and senders that try three times. The best rate before the change was 22,100 a second. An overload lasted 10 s, on a leader that had just begun.
+The two builds ran in turn. The host took little from the first pair of each kind, and about half of the CPU from the others, which had late payments even before their overload. No answer was wrong.
+
+| Offered | Host | Receipts a second, before; after | p99 of receipts, s | Refused for the leader's backlog, thousands | Checkers' CPU, s | The usual p99 again |
+|---|---|---|---|---|---|---|
+| Ten times, in batches | Quiet | 8,500; 13,800 | 7.9; 4.1 | 3,408; 179 | 197; 54 | Not in 8 s; after 3 s |
+| | Busy | 1,600; 6,400 | 14.6; 10.8 | 3,797; 152 | 268; 37 | Neither |
+| | Busy | 1,600; 3,600 | 13.8; 11.5 | 3,388; 265 | 238; 37 | Neither |
+| Twice, in single calls | Quiet | 20,000; 21,700 | 11.5; 13.9 | 147; 53 | 73; 68 | Neither |
+| | Busy | 4,900; 7,300 | 15.7; 15.0 | 374; 37 | 76; 54 | Neither |
+
+**The targets are missed.** Batches get 62% of the best rate, where 90% is wanted. Receipts and refusals take seconds, and calls time out: 62 after the change and 26 before, in the first row.
+
+- **Rationing gives the gain.** Without it the leader refused 2.2 million again, and checkers took 163 s, in one busy run.
+- **Holding calls back for hints showed nothing** in one busy run: 5,800 a second without it, and 3,600-6,400 with it. The memory of senders was not measured by itself.
+- **The API's bound was not shown on a cluster.** Single calls never set it off. They waited in the generator, which sent up to 14 s late, probably for want of connections.
+- **The leader still admits seconds of work.** Its credit is reckoned in an assumed 40,000 a second. In the first row a payment was queued there for 0.4 s on average, and four nodes on four cores held 7-10 s.
+  Even where that figure is right, a credit of 0.3 s lets over 1% of a 30 s overload's receipts take more than 300 ms (reasoned).
+- **The senders compete for the cores.** In the first row they sent 443,000 tries a second, up to 1.3 s late.
+- The leader still read 3.2 values a payment for itself, against 3.3. The cause was not measured.
+
+**A wrong answer came with it.** Look-ups that libraries make after a payment were refused like any other, so a payment that was made could be reported as failed. The API already spared those when its memory was full, and this overlooked that.
