@@ -180,6 +180,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 
 | Entry | Decision |
 |---|---|
+| [time-on-nine-machines](time-on-nine-machines.md) | Where the time goes, against 0.6.0 on the same machines |
 | [leader-split](leader-split.md) | Admission and the executor exchange batches; what is left before admission has a thread |
 | [way-to-the-proposal](way-to-the-proposal.md) | Timers that follow the leader's line: each one's wait and CPU, and why a hint still takes 8 ms |
 | [slices](slices.md) | The executor runs only what can have changed since the worker |
@@ -193,6 +194,7 @@ Start with [main-job](main-job.md): the job, why it takes several machines, and 
 | [fault-model](fault-model.md) | Which known issues are limits, and why |
 | [benchmark-budget](benchmark-budget.md) | A wait divided by one clock; libraries' calls; senders that try again |
 | [ageing-benchmark](ageing-benchmark.md) | Ageing a store in minutes, and where the cache's alarm is set |
+| [break-test-of-0.7.0](break-test-of-0.7.0.md) | What an independent tester tried on these changes, and what broke |
 | [replaced-tests-of-0.7.0](replaced-tests-of-0.7.0) | Each replaced test and script, with its replacement |
 
 ## Bugs
