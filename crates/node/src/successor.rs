@@ -68,7 +68,9 @@ pub(crate) fn try_out(
     let place =
         Place { id: *id, authority: authority.into(), listen_peers: listen.peers.clone(), names };
     let ports = addresses(listen).into_iter().filter_map(|it| it.rsplit_once(':')?.1.parse().ok());
-    let predecessor = Predecessor { protocol: version, ports: ports.collect(), place: Some(place) };
+    // A node that has no data yet knows only the first version, at which this executable never serves.
+    let protocol = version.max(Versions::SUPPORTED.oldest);
+    let predecessor = Predecessor { protocol, ports: ports.collect(), place: Some(place) };
     let trial = || {
         ensure!(is_whole(executable)?, "the file is cut short");
         let (output, input) = std::io::pipe()?;
