@@ -91,13 +91,16 @@ impl Cluster {
             self.await_safe();
         }
         let wanted = metric(self, "last_block").max(metric(self, "checkpoint_block"));
-        let mut has_had_one = false;
+        let (mut has_had_head, mut has_had_one) = (false, false);
         eventually("its head is current", || {
             let mut ask =
                 self.tool(&["restore", "--hosts=a,b,c,d", "--dir=unused", "--from"], place);
             let said = fails(ask.args(flags));
-            // The first may be yet to come. Once there is one, there must always be.
-            has_had_one |= !said.contains("heads is empty");
+            // The first with a checkpoint may be yet to come. Once there is one, there must always be.
+            let has_head = !said.contains("heads is empty");
+            assert!(has_head || !has_had_head, "{said}");
+            has_had_head |= has_head;
+            has_had_one |= has_head && !said.contains("no checkpoint yet");
             (has_had_one && number_after(&said, "ends at block ") >= wanted).then_some(())
         });
     }
