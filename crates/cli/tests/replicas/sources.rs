@@ -108,6 +108,8 @@ fn one_senders_waiting_payments_leave_a_replica_room_for_anothers() {
             {
                 if frames.len() == 0 {
                     thread::sleep(Duration::from_millis(10));
+                    // A source ends a session that is silent for 2 s, and a replica never is.
+                    let _ = up.send_keepalive();
                 }
             }
         });
