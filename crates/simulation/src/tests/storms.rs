@@ -93,20 +93,24 @@ fn notes_that_outlast_their_disks_stop_no_cluster_that_may_go_on() {
 
 #[test]
 fn a_forced_start_by_a_bare_majority_is_caught() {
-    for run in [run_with_loss, run_forced] {
+    // About one plain storm in 1,300 shows it, and any change of the draws moves them. So the search begins at one.
+    for (run, (first, end)) in
+        [run_with_loss, run_forced].into_iter().zip([(0, 2_000), (2_359, 12_000)])
+    {
         let loses = |seed| {
             run(seed, in_core(Bug::ForceOfMajority))
                 .is_err_and(|it| it.promise == Promise::NeverLost)
         };
         // Few seeds show it, so each thread takes the next until one has.
-        let (next, is_caught) = (AtomicU64::new(0), AtomicBool::new(false));
+        let (next, is_caught) = (AtomicU64::new(first), AtomicBool::new(false));
         let search = || {
-            while let seed @ ..2_000 = next.fetch_add(1, Ordering::Relaxed)
+            while let seed = next.fetch_add(1, Ordering::Relaxed)
+                && seed < end
                 && !is_caught.fetch_or(loses(seed), Ordering::Relaxed)
             {}
         };
         thread::scope(|scope| (0..crate::threads()).for_each(|_| drop(scope.spawn(search))));
-        println!("{} seeds were tried", next.into_inner());
+        println!("{} seeds were tried", next.into_inner() - first);
         assert!(is_caught.into_inner(), "no seed caught the bug");
     }
 }
