@@ -191,10 +191,8 @@ fn a_mixed_cluster_copies_from_the_other_executable_starts_cold_and_cannot_be_fi
         for leader in ["3", "0"] {
             succeeds(&mut cluster.devnet.command(&["move-leader", "--to", leader]));
             let error = fails(&mut cluster.devnet.command(&["finalize-upgrade"]));
-            assert!(
-                error.contains(&format!("supports versions 5 to {OLD}, and could not follow")),
-                "{error}"
-            );
+            let old = Versions { newest: OLD, ..Versions::SUPPORTED };
+            assert!(error.contains(&format!("supports {old}, and could not follow")), "{error}");
             cluster.check();
         }
         assert!(cluster.devnet.problems().contains("have the old executable"));
