@@ -30,6 +30,11 @@ const SILENCE_MS_MAX: u64 = 1000;
 impl Node {
     /// The replica, once clients may see it.
     pub(crate) fn serving(&self) -> Option<&Replica> {
+        // The other conditions mostly hold only once a node has caught up, and so would hide that bug.
+        #[cfg(feature = "planted-bugs")]
+        if forewarn_types::planted("serve-while-recovering") {
+            return self.replica.get().map(AsRef::as_ref);
+        }
         self.replica
             .get()
             .map(AsRef::as_ref)
